@@ -15,6 +15,7 @@ import (
 
 type mountFlags struct {
 	cacheDirectory, cacheSize string
+	isBackground              bool
 	bandwidthFlags
 }
 
@@ -29,12 +30,16 @@ func init() {
 		GroupID: groupSync,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if flags.isBackground {
+				return flags.addToService(command, arguments[0])
+			}
 			return flags.runMount(command.Context(), arguments[0])
 		},
 	}
 	set := command.Flags()
 	set.StringVar(&flags.cacheDirectory, "cache-directory", "", "the local `directory` for downloaded content and unsent changes (default ~/.local/state)")
 	set.StringVar(&flags.cacheSize, "cache-size", humanize.IBytes(drive.DefaultCacheSize), "the `size` of downloaded content to keep, apart from pinned files and unsent changes")
+	set.BoolVar(&flags.isBackground, "background", false, "add the drive to the background service and exit; the limits then apply to the whole service")
 	flags.addFlags(set)
 	rootCommand.AddCommand(command)
 }
@@ -61,6 +66,10 @@ func (f *mountFlags) runMount(ctx context.Context, mountpoint string) error {
 		return err
 	}
 	defer config.Client.Close()
+	if driveConfig, err = drive.ResolveConfig(driveConfig); err != nil {
+		return err
+	}
+	syncer.RegisterForStatus(driveConfig.Mountpoint)
 	go syncer.LimitMemory(ctx)
 	manager := syncer.NewManager(context.WithoutCancel(ctx), config) // It sends the last saves after the signal.
 	defer manager.Close()

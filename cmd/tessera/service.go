@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/base/terminal"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/device/drive"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/service"
 	"github.com/tessera-drive/tessera/internal/device/service/autostart"
@@ -96,11 +97,7 @@ func runService(command *cobra.Command, home service.Home, _ []string) error {
 	ctx, stop := notifyOnHangup(command.Context())
 	defer stop()
 	go syncer.LimitMemory(ctx)
-	return service.Run(ctx, home, service.Dependencies{Logger: slog.Default(), LoadLogin: loadLogin, NewClient: newSyncClient, RunDrive: runServiceDrive})
-}
-
-func runServiceDrive(context.Context, *syncer.Manager, service.Drive) error {
-	return errors.ErrUnsupported
+	return service.Run(ctx, home, service.Dependencies{Logger: slog.Default(), LoadLogin: loadLogin, NewClient: newSyncClient})
 }
 
 func uninstallService(ctx context.Context, home service.Home) error {
@@ -142,20 +139,26 @@ func installService(ctx context.Context, home service.Home) error {
 	return printResult(serviceResult{IsRunning: true, Location: location}, "The background service is running, and starts at each login (%s).", location)
 }
 
+// listEquivalentPaths returns the absolute form of path, and then the resolved forms that can be found.
+// Its last component may be the mount of a service that has crashed, which cannot be resolved.
+func listEquivalentPaths(path string) []string {
+	absolutePath, _ := filepath.Abs(path)
+	resolvedPath, _ := syncer.ResolvePath(path)
+	parentPath, _ := syncer.ResolvePath(filepath.Dir(absolutePath))
+	return []string{absolutePath, resolvedPath, filepath.Join(parentPath, filepath.Base(absolutePath))}
+}
+
 func removeFromService(command *cobra.Command, home service.Home, arguments []string) error {
-	givenPath, err := filepath.Abs(arguments[0])
-	if err != nil || arguments[0] == "" {
-		return errors.Join(err, newUsageError("DIRECTORY is %q, expected a path", arguments[0]))
+	if arguments[0] == "" {
+		return newUsageError("DIRECTORY must not be empty")
 	}
-	// The last component may be the mount of a service that has crashed, which cannot be resolved.
-	resolvedPath, _ := syncer.ResolvePath(givenPath)
-	parentPath, _ := syncer.ResolvePath(filepath.Dir(givenPath))
-	paths := []string{givenPath, resolvedPath, filepath.Join(parentPath, filepath.Base(givenPath))}
-	err = home.UpdateConfig(command.Context(), func(config *service.Config) error {
+	paths := listEquivalentPaths(arguments[0])
+	givenPath, mountpoint := paths[0], ""
+	err := home.UpdateConfig(command.Context(), func(config *service.Config) error {
 		if index := config.FindDirectory(paths...); index >= 0 {
 			config.Directories = slices.Delete(config.Directories, index, index+1)
 		} else if config.Drive.Mountpoint != "" && slices.Contains(paths, config.Drive.Mountpoint) {
-			config.Drive = service.Drive{}
+			mountpoint, config.Drive = config.Drive.Mountpoint, service.Drive{}
 		} else {
 			return fmt.Errorf("the background service has no directory or drive at %s; \"tessera status\" lists them", givenPath)
 		}
@@ -165,6 +168,9 @@ func removeFromService(command *cobra.Command, home service.Home, arguments []st
 		return err
 	}
 	overview, err := sendServiceRequest(command.Context(), home, service.Reload)
+	if err == nil && mountpoint != "" && !ipc.IsListening(mountpoint) {
+		err = drive.RemoveStaleMount(mountpoint)
+	}
 	if err != nil {
 		return err
 	}
@@ -172,8 +178,8 @@ func removeFromService(command *cobra.Command, home service.Home, arguments []st
 		"%s is no longer synced. No file was deleted, and any unsent change is sent if you add it again.", givenPath)
 }
 
-// addToService stores the result of update, which adds paths, and returns once a running service has started them or failed to.
-func addToService(ctx context.Context, login syncer.Login, paths []string, update func(*service.Config) error) error {
+// addToService stores the result of update, which returns the paths that it adds. It returns once a running service has started them or failed to.
+func addToService(ctx context.Context, login syncer.Login, update func(*service.Config) ([]string, error)) error {
 	home, err := service.FindHome()
 	if err != nil {
 		return err
@@ -186,7 +192,12 @@ func addToService(ctx context.Context, login syncer.Login, paths []string, updat
 		return fmt.Errorf("the background service does not use the login of this command; unset TESSERA_URL and TESSERA_TOKEN, "+
 			"or run \"tessera service install\" to restart it with the saved login\n%s", overview.Error)
 	}
-	if err := home.UpdateConfig(ctx, update); err != nil {
+	var paths []string
+	err = home.UpdateConfig(ctx, func(config *service.Config) (err error) {
+		paths, err = update(config)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	if overview, err = sendServiceRequest(ctx, home, service.Reload); err != nil {
@@ -223,11 +234,7 @@ func awaitServicePaths(ctx context.Context, home service.Home, paths []string) e
 
 // addToService serves "sync --background". Repeating it replaces the options of a directory.
 func (f *syncFlags) addToService(command *cobra.Command) error {
-	var paths []string
-	for _, directory := range f.config.Directories {
-		paths = append(paths, directory.Path)
-	}
-	return addToService(command.Context(), f.config.Login, paths, func(config *service.Config) error {
+	return addToService(command.Context(), f.config.Login, func(config *service.Config) (paths []string, err error) {
 		isServed := map[string]bool{}
 		for _, directory := range f.config.Directories {
 			entry := service.NewDirectory(directory, f.config)
@@ -236,9 +243,9 @@ func (f *syncFlags) addToService(command *cobra.Command) error {
 				isServed[entry.Path] = err == nil && stored.Namespace == entry.Namespace
 				config.Directories = slices.Delete(config.Directories, index, index+1)
 			}
-			config.Directories = append(config.Directories, entry)
+			config.Directories, paths = append(config.Directories, entry), append(paths, entry.Path)
 		}
-		err := cmp.Or(f.updateServiceLimits(command.Flags(), config), config.Validate())
+		err = cmp.Or(f.updateServiceLimits(command.Flags(), config), config.Validate())
 		for _, directory := range f.config.Directories {
 			if err == nil && isServed[directory.Path] {
 				err = syncer.ChangeSelection(directory.Path, directory.Selection)
@@ -246,6 +253,6 @@ func (f *syncFlags) addToService(command *cobra.Command) error {
 				err = syncer.Bind(directory)
 			}
 		}
-		return err
+		return paths, err
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -26,6 +27,9 @@ type combinedStatus struct {
 
 // isInSyncedDirectory is also true after an error, which the status of the working directory then reports.
 func isInSyncedDirectory() bool {
+	if _, isOnDrive := drive.FindLocation("."); isOnDrive {
+		return true
+	}
 	if _, isOnDrive := drive.FindLocation("."); isOnDrive {
 		return true
 	}
@@ -68,7 +72,7 @@ func showCombinedStatus(ctx context.Context, isWaiting bool) error {
 }
 
 func listStatusPaths(home service.Home, overview service.Overview) ([]string, error) {
-	paths := syncer.ListRunningDirectories()
+	paths := syncer.ListRunningPaths()
 	for _, report := range overview.Reports {
 		paths = append(paths, report.Directory)
 	}
@@ -103,6 +107,9 @@ func getEntryStatus(ctx context.Context, home service.Home, path string, isWaiti
 		}
 	}
 	if report, err = getSyncStatus(ctx, path, isWaiting); report.Directory != path {
+		if config, _ := home.ReadConfig(); config.Drive.Mountpoint == path {
+			err = fmt.Errorf("the drive at %s is not mounted, and any unsent changes wait in its cache directory", path)
+		}
 		err = cmp.Or(err, syncer.ErrNotSynced)
 		report = status.Report{Directory: path, State: status.Paused, Reason: err.Error()}
 	}

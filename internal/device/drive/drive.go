@@ -35,8 +35,8 @@ type Config struct {
 	CacheSize int64
 }
 
-// getStateDirectory avoids the user's cache directory by default, because cleaners would delete unsent changes.
-func (c Config) getStateDirectory() (string, error) {
+// GetStateDirectory avoids the user's cache directory by default, because cleaners would delete unsent changes.
+func (c Config) GetStateDirectory() (string, error) {
 	if c.CacheDirectory != "" {
 		return filepath.Join(c.CacheDirectory, stateName), nil
 	}

@@ -17,8 +17,8 @@ import (
 
 func listMountpoints() ([]string, error) { return fusefs.ListMountpoints() }
 
-// removeStaleMount unmounts what a drive that has ended left at path.
-func removeStaleMount(path string) error {
+// RemoveStaleMount unmounts what a drive that has ended left at path.
+func RemoveStaleMount(path string) error {
 	mountpoints, err := listMountpoints()
 	for _, mountpoint := range mountpoints {
 		// The path of a stale mount cannot be resolved, but the error names it.
@@ -35,10 +35,10 @@ func removeStaleMount(path string) error {
 
 // resolveDirectories returns the absolute mount point and state directory of config, or an error if either is unusable. It creates nothing.
 func resolveDirectories(config Config) (mountpoint, stateDirectory string, err error) {
-	if err := removeStaleMount(config.Mountpoint); err != nil {
+	if err := RemoveStaleMount(config.Mountpoint); err != nil {
 		return "", "", err
 	}
-	if stateDirectory, err = config.getStateDirectory(); err != nil {
+	if stateDirectory, err = config.GetStateDirectory(); err != nil {
 		return "", "", err
 	}
 	for _, path := range []*string{&config.Mountpoint, &stateDirectory} {

@@ -12,3 +12,9 @@ import (
 func Run(context.Context, *syncer.Manager, Config) error { return ErrUnsupported }
 
 func listMountpoints() ([]string, error) { return nil, nil }
+
+// ResolveConfig returns ErrUnsupported.
+func ResolveConfig(config Config) (Config, error) { return config, ErrUnsupported }
+
+// RemoveStaleMount does nothing.
+func RemoveStaleMount(string) error { return nil }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/device/drive"
 	"github.com/tessera-drive/tessera/internal/device/saves"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
@@ -85,7 +86,7 @@ type Options struct {
 	HasWindowsNames     bool          `json:"windows_names,omitempty"`
 }
 
-// Drive is the mounted drive. It is absent if Mountpoint is empty.
+// Drive is the stored form of a drive.Config. It is absent if Mountpoint is empty.
 type Drive struct {
 	Mountpoint     string `json:"mountpoint"`
 	CacheDirectory string `json:"cache_directory"`
@@ -143,7 +144,11 @@ func (c *Config) Validate() error {
 		paths = append(paths, entry.Path)
 	}
 	if c.Drive != (Drive{}) {
-		paths = append(paths, c.Drive.Mountpoint, c.Drive.CacheDirectory)
+		stateDirectory, err := drive.Config(c.Drive).GetStateDirectory()
+		if err != nil {
+			return err
+		}
+		paths = append(paths, c.Drive.Mountpoint, stateDirectory)
 	}
 	for index, path := range paths {
 		// JSON would replace the bytes of another encoding.

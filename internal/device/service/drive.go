@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/device/drive"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
@@ -26,7 +30,7 @@ type driveRunner struct {
 	failure atomic.Pointer[error]
 }
 
-func startDrive(ctx context.Context, dependencies Dependencies, manager *syncer.Manager, entry Drive) *driveRunner {
+func startDrive(ctx context.Context, logger *slog.Logger, manager *syncer.Manager, entry Drive) *driveRunner {
 	runner := &driveRunner{entry: entry, done: make(chan struct{})}
 	ctx, runner.cancel = context.WithCancel(ctx)
 	go func() {
@@ -35,18 +39,30 @@ func startDrive(ctx context.Context, dependencies Dependencies, manager *syncer.
 		for failureCount := 0; ctx.Err() == nil; failureCount++ {
 			startTime := time.Now()
 			runner.failure.Store(nil)
-			err := cmp.Or(dependencies.RunDrive(ctx, manager, entry), errUnmounted)
+			err := cmp.Or(runDrive(ctx, manager, entry), errUnmounted)
 			if runner.failure.Store(&err); time.Since(startTime) > remountBackoff.Max {
 				failureCount, loggedReason = 0, ""
 			}
 			if ctx.Err() == nil && err.Error() != loggedReason {
 				loggedReason = err.Error()
-				dependencies.Logger.Warn("the drive is not mounted", "mountpoint", entry.Mountpoint, "reason", err)
+				logger.Warn("the drive is not mounted", "mountpoint", entry.Mountpoint, "reason", err)
 			}
 			_ = wait.Sleep(ctx, remountBackoff.GetDelay(failureCount)) // The loop checks ctx.
 		}
 	}()
 	return runner
+}
+
+// runDrive does not create the cache directory: a new one beneath an unmounted disk would hide the unsent changes and the pinned files.
+func runDrive(ctx context.Context, manager *syncer.Manager, entry Drive) error {
+	stateDirectory, err := drive.Config(entry).GetStateDirectory()
+	if err == nil {
+		_, err = os.Stat(stateDirectory)
+	}
+	if err != nil {
+		return fmt.Errorf("the cache directory is missing; connect its disk, or repeat \"tessera mount --background\" to start with an empty one: %w", err)
+	}
+	return drive.Run(ctx, manager, drive.Config(entry))
 }
 
 // stop unmounts the drive and waits for that. It accepts a nil receiver.

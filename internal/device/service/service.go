@@ -36,8 +36,6 @@ type Dependencies struct {
 	Logger    *slog.Logger
 	LoadLogin func() (syncer.Login, error)
 	NewClient func(syncer.Login, *bandwidth.Limits) (*client.Client, error)
-	// RunDrive serves the drive until ctx ends or it fails.
-	RunDrive func(ctx context.Context, manager *syncer.Manager, drive Drive) error
 }
 
 type service struct {
@@ -162,7 +160,7 @@ func (s *service) applyConfigLocked() {
 		s.handles[entries[index]] = handle
 	}
 	if s.drive == nil && s.config.Drive != (Drive{}) {
-		s.drive = startDrive(s.ctx, s.Dependencies, s.manager, s.config.Drive)
+		s.drive = startDrive(s.ctx, s.Logger, s.manager, s.config.Drive)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
 )
 
 // The registry tells the sync processes of one user about each other's directories, also while they are stopped.
@@ -46,11 +47,7 @@ func (s *session) updateRegistration(historyID string) {
 	var failures []error
 	registries := listRegistries(historyID)
 	for _, registry := range registries {
-		filePath := filepath.Join(registry, formatRegistryName(s.directory.Path))
-		if _, err := os.Stat(filePath); err == nil {
-			continue
-		}
-		if err := errors.Join(atomicfile.CreateDirectory(registry, 0o700), atomicfile.WriteBytes(filePath, 0o600, []byte(s.directory.Path))); err != nil {
+		if err := addToRegistry(registry, s.directory.Path); err != nil {
 			failures = append(failures, err)
 		}
 	}
@@ -59,14 +56,46 @@ func (s *session) updateRegistration(historyID string) {
 	}
 }
 
+func addToRegistry(registry, path string) error {
+	filePath := filepath.Join(registry, formatRegistryName(path))
+	if _, err := os.Stat(filePath); err == nil {
+		return nil
+	}
+	return errors.Join(atomicfile.CreateDirectory(registry, 0o700), atomicfile.WriteBytes(filePath, 0o600, []byte(path)))
+}
+
+func readRegistry(registry string) (paths []string) {
+	entries, _ := os.ReadDir(registry) // It may be absent, or another copy may be readable.
+	for _, entry := range entries {
+		if path, err := os.ReadFile(filepath.Join(registry, entry.Name())); err == nil && formatRegistryName(string(path)) == entry.Name() {
+			paths = append(paths, string(path))
+		}
+	}
+	return paths
+}
+
+// statusRegistry takes the place of a history ID. It has the directories and mount points that users name.
+const statusRegistry = "status"
+
+// RegisterForStatus makes ListRunningPaths return path while a process answers requests for it.
+func RegisterForStatus(path string) {
+	if registry, err := getCachedRegistry(statusRegistry); err == nil {
+		_ = addToRegistry(registry, path) // "tessera status PATH" works without it.
+	}
+}
+
+// ListRunningPaths returns what the processes with this user's cache directory are syncing.
+func ListRunningPaths() []string {
+	registry, err := getCachedRegistry(statusRegistry)
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(readRegistry(registry), func(path string) bool { return !ipc.IsListening(path) })
+}
+
 func listRegisteredPaths(historyID string) (paths []string) {
 	for _, registry := range listRegistries(historyID) {
-		entries, _ := os.ReadDir(registry) // The other copy may be readable.
-		for _, entry := range entries {
-			if path, err := os.ReadFile(filepath.Join(registry, entry.Name())); err == nil && formatRegistryName(string(path)) == entry.Name() {
-				paths = append(paths, string(path))
-			}
-		}
+		paths = append(paths, readRegistry(registry)...)
 	}
 	slices.Sort(paths)
 	return slices.Compact(paths)

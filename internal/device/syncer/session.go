@@ -37,9 +37,10 @@ var errPollingRequested = errors.New("--poll is set")
 type session struct {
 	*supervisor
 	*workspace
-	watcher    *watcher.Watcher
-	marker     os.FileInfo // Of the process lock, which identifies the root.
-	reportTime time.Time
+	watcher            *watcher.Watcher
+	marker             os.FileInfo // Of the process lock, which identifies the root.
+	reportTime         time.Time
+	hasUnreportedEvent bool
 	// historyID is that of the last registration.
 	historyID string
 	// loginCount is loginFollower.replacementCount at the start of the session.
@@ -158,7 +159,9 @@ func (s *session) runSteps(ctx context.Context) error {
 		if s.sessionError.Store(nil); s.config.IsOnce && s.engine.IsSettled() || s.findRelocation() {
 			break
 		}
-		if time.Now().After(s.reportTime) {
+		// A report costs time for each entry, and that of a synced directory changes only after an event.
+		if time.Now().After(s.reportTime) && (s.hasUnreportedEvent || s.lastReport.Load().State != status.Synced || !s.engine.IsSettled()) {
+			s.hasUnreportedEvent = false
 			s.publishReport()
 		}
 		if pending := s.firstRequest; pending != nil {
@@ -173,11 +176,13 @@ func (s *session) runSteps(ctx context.Context) error {
 		select {
 		case call := <-s.handle.calls:
 			call(s.engine)
+			s.hasUnreportedEvent = true
 		case pending := <-s.requests:
 			if err := s.executeRequest(ctx, pending); err != nil {
 				return err
 			}
 		case <-s.engine.Wakeups():
+			s.hasUnreportedEvent = true
 		case <-time.After(alignDelay(idleTime)):
 		case <-ctx.Done():
 		}

@@ -121,6 +121,9 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	if err := s.directory.recordVolume(); err != nil {
 		s.logger.Warn("a later start cannot tell whether the volume of this directory is mounted", "error", err)
 	}
+	if s.directory.Frontend == nil && !s.config.IsOnce {
+		RegisterForStatus(s.directory.Path)
+	}
 	var server sync.WaitGroup
 	defer server.Wait()
 	ctx, cancel := context.WithCancel(ctx)

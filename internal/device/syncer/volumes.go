@@ -101,21 +101,6 @@ func readVolumeRecord(recordPath string) (record volumeRecord, isValid bool) {
 	return record, err == nil
 }
 
-// ListRunningDirectories returns the directories that a process with this user's cache directory is syncing.
-func ListRunningDirectories() (paths []string) {
-	registry, err := getCachedRegistry(volumeRegistry)
-	if err != nil {
-		return nil
-	}
-	entries, _ := os.ReadDir(registry) // It is absent until the first sync.
-	for _, entry := range entries {
-		if record, isStored := readVolumeRecord(filepath.Join(registry, entry.Name())); isStored && !slices.Contains(paths, record.Path) && ipc.IsListening(record.Path) {
-			paths = append(paths, record.Path)
-		}
-	}
-	return paths
-}
-
 // MissingVolume is the reason why a directory that was synced before must not be created again.
 type MissingVolume struct {
 	volumeRecord
