@@ -117,6 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Falling back from the channel and the event stream](transport-fallback.md)
 - [Transfers through a proxy that buffers](buffering-proxies.md)
 - [A running sync adopts a new login](login-reload.md)
+- [One background service, and engines that come and go](background-service.md)
 
 ## Sync
 

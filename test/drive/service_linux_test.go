@@ -77,9 +77,11 @@ func TestDriveOfTheService(t *testing.T) {
 	requireRemoteFile("b", "2")
 	testcluster.WaitUntil(t, "the new namespace is shown", func() bool { return syscall.Access(filepath.Join(mountpoint, "joined"), 0) == nil })
 
-	openFile, err := os.Open(filepath.Join(mountpoint, "project", "a"))
+	openFile, err := os.OpenFile(filepath.Join(mountpoint, "project", "a"), os.O_RDWR, 0)
 	require.NoError(t, err)
 	runCLI(0, "service", "remove", "My Drive")
+	_, err = openFile.WriteString("unnoticed")
+	require.Error(t, err)
 	_ = openFile.Close() // Its filesystem is gone.
 	require.NoDirExists(t, filepath.Join(mountpoint, "project"))
 	require.NotContains(t, runCLI(0, "status"), "My Drive")

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
@@ -25,7 +27,7 @@ func TestManager(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	for name, run := range map[string]func(*testing.T, *testcluster.Cluster, testcluster.Device){
 		"LazyEngine": testLazyEngine, "UnsentChangesOpenEngine": testUnsentChangesOpenEngine, "FailureIsIsolated": testFailureIsIsolated,
-		"OneNamespaceTwice": testOneNamespaceTwice, "Memberships": testMemberships,
+		"OneNamespaceTwice": testOneNamespaceTwice, "Memberships": testMemberships, "ThrottledVerification": testThrottledVerification,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, cluster, cluster.CreateDevice("ana", name)) })
 	}
@@ -164,6 +166,34 @@ func testOneNamespaceTwice(t *testing.T, cluster *testcluster.Cluster, ana testc
 	writeRemoteFile(t, ana, namespace, "late", "2")
 	waitForLocalFile(t, filepath.Join(second.Path, "late"), "2")
 	require.NoFileExists(t, filepath.Join(first.Path, "late"))
+}
+
+func testThrottledVerification(t *testing.T, cluster *testcluster.Cluster, ana testcluster.Device) {
+	directory := newDirectory(t, cluster.CreateNamespace(ana.Client, "throttled"))
+	for _, name := range []string{"a", "b", "c", "d"} {
+		writeRemoteFile(t, ana, directory.Namespace, name, name)
+	}
+	require.Zero(t, cluster.RunCLI(ana.Token, "sync", "--once", "throttled", directory.Path).ExitCode)
+	crashed := cluster.NewCommand(ana.Token, "sync", "throttled", directory.Path)
+	require.NoError(t, crashed.Start())
+	require.NoError(t, os.WriteFile(filepath.Join(directory.Path, "before"), []byte("1"), 0o644))
+	waitForRemoteFile(t, ana, directory.Namespace, "before", "1")
+	require.NoError(t, crashed.Process.Kill())
+	require.Error(t, crashed.Wait())
+
+	manager := syncer.NewManager(t.Context(), syncer.Config{Options: engine.NewDefaultOptions(), VerificationRate: 1, Client: ana.Client, Logger: slog.New(slog.DiscardHandler)})
+	defer manager.Close()
+	handle := manager.Add(directory)[0]
+	require.NoError(t, os.WriteFile(filepath.Join(directory.Path, "after"), []byte("2"), 0o644))
+	waitForRemoteFile(t, ana, directory.Namespace, "after", "2")
+	_, err := ana.WriteFile(t.Context(), directory.Namespace, "c", 3, []byte("replaced"))
+	require.NoError(t, err)
+	waitForLocalFile(t, filepath.Join(directory.Path, "c"), "replaced")
+	testcluster.WaitUntil(t, "files wait for their verification", func() bool {
+		return slices.ContainsFunc(handle.GetStatus(t.Context()).Pending, func(item status.Item) bool { return strings.Contains(item.Reason, "to be verified") })
+	})
+	handle.SendRequest(ipc.FinishVerification)
+	testcluster.WaitUntil(t, "all files are verified", func() bool { return handle.GetStatus(t.Context()).State == status.Synced })
 }
 
 func testMemberships(t *testing.T, cluster *testcluster.Cluster, ana testcluster.Device) {

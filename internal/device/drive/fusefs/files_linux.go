@@ -223,6 +223,9 @@ func (f *Filesystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 // changeFile calls change with a descriptor of the complete file, and reports the write.
 func (v *Volume) changeFile(request *requestContext, opened *handle, isTruncating bool, change func(descriptor int) error) error {
+	if v.filesystem.isDetached.Load() {
+		return unix.ENOTCONN
+	}
 	if err := v.hydrateFile(request, opened, isTruncating); err != nil {
 		return err
 	}

@@ -46,6 +46,8 @@ type Filesystem struct {
 	ctx context.Context
 	// canMapDirectFiles means that the kernel, from Linux 6.6 on, maps files that bypass its page cache.
 	canMapDirectFiles bool
+	// isDetached is set when Serve unmounts, after it has written the dirty pages.
+	isDetached atomic.Bool
 
 	lastDirectoryHandleID atomic.Uint64
 	directoryHandles      sync.Map
@@ -88,7 +90,8 @@ func (f *Filesystem) Serve(ctx context.Context, mountpoint string, onMounted fun
 		return nil
 	case <-ctx.Done():
 	}
-	// The mount is detached even while files are open. Those keep working until this process exits.
+	// The mount is detached even while files are open. A service outlasts it, and no engine would learn of later writes, so those fail.
+	defer f.isDetached.Store(true)
 	err = detachMount(mountpoint)
 	for _, id := range f.table.listWritableNodes() {
 		server.InodeNotify(id, 0, 0) // The kernel writes the dirty pages of mappings before it drops them.
