@@ -2,12 +2,14 @@
 package chaos_test
 
 import (
+	"slices"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/bench/chaos"
 	"github.com/tessera-drive/tessera/internal/bench/history"
@@ -41,7 +43,9 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	t.Logf("slowest delivery %.0f ms; longest scheduling delay %.0f ms", outcome.MaxDeliveryDelayMilliseconds, outcome.SchedulingDelay.Max)
 	delay := time.Duration(outcome.MaxDeliveryDelayMilliseconds-outcome.SchedulingDelay.Max) * time.Millisecond
 	require.LessOrEqual(t, delay, history.MaxDeliveryDelay, outcome.FormatText())
-	require.NotEmpty(t, outcome.Faults)
+	isSplit := func(event report.FaultEvent) bool { return event.Action == "split" }
+	require.True(t, slices.ContainsFunc(outcome.Faults, isSplit))
+	require.NotEmpty(t, slices.DeleteFunc(outcome.Faults, isSplit))
 	require.Positive(t, outcome.ReadBackCount)
 	require.Positive(t, outcome.CheckedBlockCount)
 }

@@ -25,7 +25,7 @@ func buildAuditEvent(r request, reply responseFields) auditEvent {
 	path, query, _ := strings.Cut(r.path, "?")
 	segments := append(strings.Split(strings.TrimPrefix(path, "/v1/"), "/"), "", "", "")
 	parent, child := segments[1], segments[3]
-	var body struct{ Name, Role, Path string }
+	var body struct{ Name, Role, Path, Namespace string }
 	_ = json.Unmarshal(r.body, &body) // File content is not JSON.
 	if node, isNode := strings.CutPrefix(path, "/v1/cluster/nodes/"); isNode {
 		return auditEvent{map[string]string{"PATCH": "node.drain", "DELETE": "node.remove"}[r.method], node, ""}
@@ -51,6 +51,8 @@ func buildAuditEvent(r request, reply responseFields) auditEvent {
 		if query == "force=true" {
 			return auditEvent{"lock.break", parent + ":" + child, ""}
 		}
+	case "POST cluster/":
+		return auditEvent{"cluster.split", body.Namespace, ""}
 	case "PATCH cluster/":
 		return auditEvent{"setting.update", "purge.enabled", ""}
 	case "POST gc/":

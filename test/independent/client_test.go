@@ -61,6 +61,7 @@ type responseFields struct {
 	ID, Name, Token, Code string
 	Detail                string
 	Revision, Seq, Epoch  int64
+	Group                 int
 	FileID                string `json:"file_id"`
 	CurrentRevision       *int64 `json:"current_revision"`
 	HistoryID             string `json:"history_id"`

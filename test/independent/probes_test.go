@@ -25,6 +25,7 @@ func (w *workload) buildProbes(t *testing.T) (tasks []func(context.Context)) {
 		"erasure":             w.probeErasure,
 		"audited retries":     c.probeAuditedRetries,
 		"channel access":      c.probeChannelAccess,
+		"splits":              w.runSplits,
 		"jobs":                w.probeJobs,
 		"first subscriptions": w.probeFirstSubscriptions,
 		"revocations":         c.probeRevocations,

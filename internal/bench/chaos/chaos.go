@@ -1,5 +1,5 @@
 // Package chaos runs random faults against a local cluster under load, with
-// garbage collection, purges and duplicate content throughout, and checks every promise.
+// garbage collection, purges, shard splits and duplicate content throughout, and checks every promise.
 package chaos
 
 import (

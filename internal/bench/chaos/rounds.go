@@ -35,10 +35,12 @@ var diskErrorActions = []workload.Action{workload.FailFsync, workload.FullDisk, 
 
 func (r *run) runRounds(ctx context.Context, scenarios []scenario, end time.Time) error {
 	p := &planner{random: rand.New(rand.NewPCG(r.Workload.Seed, r.Workload.Seed)), cluster: r.cluster.Manifest}
+	splits := r.newSplitPlanner()
 	for time.Now().Before(end) && !r.hasViolation() && ctx.Err() == nil {
 		chosen := scenarios[workload.SampleWeighted(p.random, scenarios, func(s scenario) float64 { return s.weight })]
 		planned := chosen.planRound(p)
 		slog.Debug("starting round", "scenario", chosen.name)
+		waitForSplit := r.startSplit(ctx, splits)
 		if err := r.executeRound(ctx, planned); err != nil {
 			return err
 		}
@@ -49,6 +51,11 @@ func (r *run) runRounds(ctx context.Context, scenarios []scenario, end time.Time
 			r.generator.Outages.End(time.Now())
 		}
 		if err == nil {
+			err = r.waitUntilHealthy(ctx)
+		}
+		if hasWaited, splitError := waitForSplit(); splitError != nil && ctx.Err() == nil {
+			err = errors.Join(err, fmt.Errorf("the split has not finished: %w", splitError))
+		} else if hasWaited && err == nil {
 			err = r.waitUntilHealthy(ctx)
 		}
 		if err != nil {
