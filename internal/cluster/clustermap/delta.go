@@ -86,7 +86,7 @@ func (m *Map) encodeCluster(changedAt uint64) *controlpb.Cluster {
 		cluster.RetainedGrants = append(cluster.RetainedGrants, &controlpb.RetainedGrant{Digest: digest, RetentionId: m.RetainedGrants[digest]})
 	}
 	for _, group := range m.Groups {
-		cluster.Groups = append(cluster.Groups, &controlpb.Group{Voters: group.Voters, PreferredLeader: group.PreferredLeader, InitialVoters: group.InitialVoters, IsPlacedByLoad: group.IsPlacedByLoad})
+		cluster.Groups = append(cluster.Groups, EncodeGroup(group))
 	}
 	m.encodeSplits(cluster)
 	return cluster
@@ -123,6 +123,11 @@ func (m *Map) decodeCluster(cluster *controlpb.Cluster) {
 			m.Groups[index].Voters = append(m.Groups[index].Voters, InternString(nodeID))
 		}
 	}
+}
+
+// EncodeGroup returns the wire form of group.
+func EncodeGroup(group Group) *controlpb.Group {
+	return &controlpb.Group{Voters: group.Voters, PreferredLeader: group.PreferredLeader, InitialVoters: group.InitialVoters, IsPlacedByLoad: group.IsPlacedByLoad}
 }
 
 func encodeNode(node *Node, changedAt uint64) *controlpb.Node {

@@ -12,13 +12,23 @@ type Group struct {
 	PreferredLeader string
 	// InitialVoters are those that create a group which a split has added. They never change.
 	InitialVoters []string
-	// IsPlacedByLoad exempts the group from moves that only even out the numbers of groups.
+	// IsPlacedByLoad exempts the group from moves that only even out the numbers of groups. A change by load sets it
+	// in every group, because such moves would fill the node that it has relieved. A new metadata node clears it.
 	IsPlacedByLoad bool
 }
 
 // Equal reports whether g and other have the same voters and preferred leader.
 func (g Group) Equal(other Group) bool {
 	return g.PreferredLeader == other.PreferredLeader && slices.Equal(g.Voters, other.Voters)
+}
+
+// MarkPlacedByLoad returns a copy of groups with IsPlacedByLoad set to isMarked in each.
+func MarkPlacedByLoad(groups []Group, isMarked bool) []Group {
+	marked := slices.Clone(groups)
+	for index := range marked {
+		marked[index].IsPlacedByLoad = isMarked
+	}
+	return marked
 }
 
 // newVoterBalancer returns a balancer that gives groups the same voters where it can. A node sends
@@ -64,9 +74,16 @@ func PlanPinnedGroups(groups []Group, nodes, gateways []Node, isPinned func(grou
 	for _, set := range sets {
 		voters.replaceNodes(set, (*candidate).isLeaving, nil)
 	}
-	voters.rebalance(sets, func(groupID int) bool { return !isPinned(groupID) })
+	voters.rebalance(sets, func(groupID int) bool {
+		return !isPinned(groupID) && (!groups[groupID].IsPlacedByLoad || hasMajorityInOneSite(sets[groupID], voters.byID))
+	})
 	assignLeaders(next, voters.byID, gateways)
 	return next
+}
+
+// listGatewaySites includes a gateway that is down, so that its restart moves no leader.
+func listGatewaySites(gateways []Node) map[string][]string {
+	return listDomainsBySite(gateways, func(gateway *Node) bool { return !gateway.isLeaving() })
 }
 
 // listLeaderCandidates returns the eligible voters in gatewaySites or, if there is none, all eligible voters.
@@ -81,10 +98,9 @@ func listLeaderCandidates(voters []string, nodes map[string]*candidate, gatewayS
 }
 
 // assignLeaders sets PreferredLeader so that no leader has two groups more than another
-// candidate of its group. It keeps the current choice where that already holds.
+// candidate of its group. It keeps the current choice where that already holds, and in a group that is placed by load.
 func assignLeaders(groups []Group, nodes map[string]*candidate, gateways []Node) {
-	// A gateway that is down still counts, so that its restart moves no leader.
-	gatewaySites := listDomainsBySite(gateways, func(gateway *Node) bool { return !gateway.isLeaving() })
+	gatewaySites := listGatewaySites(gateways)
 	leaderCounts, candidates := make(map[string]int), make([][]string, len(groups))
 	for index := range groups {
 		group := &groups[index]
@@ -104,7 +120,7 @@ func assignLeaders(groups []Group, nodes map[string]*candidate, gateways []Node)
 					best = nodeID
 				}
 			}
-			if best != "" && (group.PreferredLeader == "" || leaderCounts[best]+1 < leaderCounts[group.PreferredLeader]) {
+			if best != "" && (group.PreferredLeader == "" || !group.IsPlacedByLoad && leaderCounts[best]+1 < leaderCounts[group.PreferredLeader]) {
 				leaderCounts[group.PreferredLeader]--
 				leaderCounts[best]++
 				group.PreferredLeader, hasChanged = best, true

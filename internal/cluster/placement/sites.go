@@ -126,3 +126,24 @@ func (b *balancer) sharesSite(set []string) bool {
 		return b.computeSiteFactor(b.byID[nodeID].domainIndex, b.listDomains(set, nodeID)) > 1
 	})
 }
+
+// countInSite returns the number of nodes of set that are in the site of nodeID, or 0 if that has none.
+func countInSite(set []string, nodeID string, nodes map[string]*candidate) (count int) {
+	for _, otherID := range set {
+		if site := nodes[nodeID].Site; site != "" && site == nodes[otherID].Site {
+			count++
+		}
+	}
+	return count
+}
+
+func countPairsInOneSite(set []string, nodes map[string]*candidate) (pairCount int) {
+	for index, nodeID := range set {
+		pairCount += countInSite(set[:index], nodeID, nodes)
+	}
+	return pairCount
+}
+
+func hasMajorityInOneSite(set []string, nodes map[string]*candidate) bool {
+	return slices.ContainsFunc(set, func(nodeID string) bool { return 2*countInSite(set, nodeID, nodes) > len(set) })
+}

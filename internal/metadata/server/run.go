@@ -41,6 +41,7 @@ type server struct {
 	controlClient  *agent.Client
 	adminClient    *admin.Client
 	shardService   *shard.Service
+	balancer       resharding.Balancer
 	// recoveryMutex serializes forced recoveries, and guards lastRecovery.
 	recoveryMutex   sync.Mutex
 	lastRecovery    finishedRecovery
@@ -71,8 +72,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	s.controlClient.AddStatsSource(s.reportSlowNodes)
 	s.controlClient.HandleRelayRequests()
 	s.controlClient.HandleCachedMapRequests(s.controlService.LocalMap)
-	isExporting := backup.HandleRequests(runtime, s.host, checkExport, statemachine.OmitSecret)
-	s.controlClient.AddStatsSource(func(stats *control.NodeStats) { stats.IsExporting = isExporting() })
+	s.controlClient.AddStatsSource(s.newBalancerStatsSource(backup.HandleRequests(runtime, s.host, checkExport, statemachine.OmitSecret)))
 	route.HandleForwardRequests(runtime.Server, runtime.NewPool(), s.host.ListPeerAddresses, slices.Concat(shard.ForwardedMethods, control.ForwardedMethods))
 	route.HandleProbes(runtime.Server, s.listLeaders)
 	rpc.HandleUnary(runtime.Server, methodCreateGroups, s.createGroups)
@@ -170,12 +170,7 @@ func (s *server) runAfterRegistration(ctx context.Context) error {
 	})
 	relay := audit.Relay{Shards: shards, Log: s.controlClient.Accounts, Copier: copier}
 	tasks.Go(func() { relay.RunPeriodically(ctx, s.runtime.Logger, s.isShardLeader) })
-	coordinator := &resharding.Coordinator{
-		Control: s.controlClient, Shards: shards, FlushOutbox: relay.FlushOutbox, IsLeader: s.isControlLeader, Logger: s.runtime.Logger,
-		CountGroups: func(ctx context.Context) int { return int(s.controlClient.RunSurvey(ctx).CountGroups()) },
-	}
-	rpc.HandleUnary(s.runtime.Server, control.MethodIsolateNamespace, coordinator.IsolateNamespace)
-	tasks.Go(func() { coordinator.Run(ctx) })
+	tasks.Go(func() { s.runResharding(ctx, relay) })
 	reader := &references.Reader{GetMap: s.controlClient.Map, Shards: shards, Pool: pool, Settings: s.runtime.Settings}
 	collector, checker := gc.NewCollector(s.controlClient, s.controlClient.Clock.Now, reader), fsck.NewChecker(s.controlClient, reader)
 	rpc.HandleUnary(s.runtime.Server, gc.MethodCollectSlice, collector.NewSliceHandler())

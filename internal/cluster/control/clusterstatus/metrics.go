@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,26 +16,30 @@ func describeGauge(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	healthyGauge       = describeGauge("healthy", "1 if every partition is reconciled and every group has all its voters.")
-	nodesGauge         = describeGauge("nodes", "Registered nodes.", "role", "state")
-	partitionsGauge    = describeGauge("partitions", "Partitions by state.", "state")
-	incompleteGauge    = describeGauge("incomplete_partitions", "Critical partitions whose live holders may lack an acknowledged block.")
-	groupsGauge        = describeGauge("groups", "Raft groups by state.", "state")
-	alarmsGauge        = describeGauge("alarms", "Active alarms.", "kind")
-	usedGauge          = describeGauge("used_bytes", "Disk space used on the storage nodes that are up.")
-	capacityGauge      = describeGauge("capacity_bytes", "Disk capacity of the storage nodes that are up.")
-	fillGauge          = describeGauge("disk_fill_ratio", "Used share of the capacity of each storage node that is up.", "node")
-	writableGauge      = describeGauge("writable_bytes", "New content whose three copies fit in distinct failure domains.")
-	untilFullGauge     = describeGauge("until_full_seconds", "Estimated time until saves are refused: 0 if they are, or +Inf without measured growth.")
-	movingGauge        = describeGauge("rebalance_partitions", "Partitions that are being copied to an incoming holder.")
-	movingBytesGauge   = describeGauge("rebalance_pending_bytes", "Bytes that the incoming holders have yet to copy.")
-	pendingBlocksGauge = describeGauge("repair_pending_blocks", "Blocks that repair has yet to copy.")
-	remainingGauge     = describeGauge("repair_remaining_seconds", "Estimated time to the end of repair, or 0 if unknown.")
-	siteSurvivalGauge  = describeGauge("survives_site_loss", "1 if saves would continue, and no acknowledged save be lost, without the site.", "site")
-	siteNodesGauge     = describeGauge("site_up_nodes", "Nodes of the site that are up.", "site")
-	mapVersionGauge    = describeGauge("map_version", "Version of the cluster map.")
-	versionGauge       = describeGauge("version", "The cluster version, and the highest one that a node supports.", "kind")
-	gcEpochGauge       = describeGauge("gc_epoch", "Current garbage collection epoch.")
+	healthyGauge          = describeGauge("healthy", "1 if every partition is reconciled and every group has all its voters.")
+	nodesGauge            = describeGauge("nodes", "Registered nodes.", "role", "state")
+	partitionsGauge       = describeGauge("partitions", "Partitions by state.", "state")
+	incompleteGauge       = describeGauge("incomplete_partitions", "Critical partitions whose live holders may lack an acknowledged block.")
+	groupsGauge           = describeGauge("groups", "Raft groups by state.", "state")
+	shardCommandsGauge    = describeGauge("shard_commands_per_second", "Commands that each journal shard applies.", "group")
+	shardUtilizationGauge = describeGauge("shard_utilization", "Share of the time that the leader of each journal shard spends applying commands.", "group")
+	shardBytesGauge       = describeGauge("shard_bytes", "Estimated size of the namespaces of each journal shard.", "group")
+	pendingSplitsGauge    = describeGauge("pending_splits", "Shard splits that have started and not finished.")
+	alarmsGauge           = describeGauge("alarms", "Active alarms.", "kind")
+	usedGauge             = describeGauge("used_bytes", "Disk space used on the storage nodes that are up.")
+	capacityGauge         = describeGauge("capacity_bytes", "Disk capacity of the storage nodes that are up.")
+	fillGauge             = describeGauge("disk_fill_ratio", "Used share of the capacity of each storage node that is up.", "node")
+	writableGauge         = describeGauge("writable_bytes", "New content whose three copies fit in distinct failure domains.")
+	untilFullGauge        = describeGauge("until_full_seconds", "Estimated time until saves are refused: 0 if they are, or +Inf without measured growth.")
+	movingGauge           = describeGauge("rebalance_partitions", "Partitions that are being copied to an incoming holder.")
+	movingBytesGauge      = describeGauge("rebalance_pending_bytes", "Bytes that the incoming holders have yet to copy.")
+	pendingBlocksGauge    = describeGauge("repair_pending_blocks", "Blocks that repair has yet to copy.")
+	remainingGauge        = describeGauge("repair_remaining_seconds", "Estimated time to the end of repair, or 0 if unknown.")
+	siteSurvivalGauge     = describeGauge("survives_site_loss", "1 if saves would continue, and no acknowledged save be lost, without the site.", "site")
+	siteNodesGauge        = describeGauge("site_up_nodes", "Nodes of the site that are up.", "site")
+	mapVersionGauge       = describeGauge("map_version", "Version of the cluster map.")
+	versionGauge          = describeGauge("version", "The cluster version, and the highest one that a node supports.", "kind")
+	gcEpochGauge          = describeGauge("gc_epoch", "Current garbage collection epoch.")
 )
 
 type collector struct {
@@ -81,6 +86,18 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for state, count := range countGroupStates(cluster.Groups) {
 		sendGauge(groupsGauge, count, state)
 	}
+	pendingSplitCount := 0.0
+	for _, group := range cluster.Groups {
+		if group.Split != nil && group.Split.State != api.SplitFinished {
+			pendingSplitCount++
+		}
+		if label := strconv.Itoa(group.ID); group.Load != nil {
+			sendGauge(shardCommandsGauge, group.Load.CommandsPerSecond, label)
+			sendGauge(shardUtilizationGauge, group.Load.Utilization, label)
+			sendGauge(shardBytesGauge, float64(group.Load.Bytes), label)
+		}
+	}
+	sendGauge(pendingSplitsGauge, pendingSplitCount)
 	alarmCounts := map[api.AlarmKind]float64{api.AlarmLostBlocks: 0} // An alert depends on this series.
 	for _, alarm := range cluster.Alarms {
 		alarmCounts[alarm.Kind]++
@@ -123,7 +140,7 @@ func countGroupStates(groups []api.Group) map[string]float64 {
 		switch {
 		case group.Healthy:
 			counts["healthy"]++
-		case group.Leader != "":
+		case group.Leader != "" || !holdsData(group):
 			counts["degraded"]++
 		default:
 			counts["no_leader"]++

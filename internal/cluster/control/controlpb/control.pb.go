@@ -2904,7 +2904,9 @@ type NodeStats struct {
 	// The control leader only.
 	ShardLoads []*ShardLoad `protobuf:"bytes,90,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
 	// A metadata node is exporting a group for a backup, or did so recently.
-	IsExporting   bool `protobuf:"varint,91,opt,name=is_exporting,json=isExporting,proto3" json:"is_exporting,omitempty"`
+	IsExporting bool `protobuf:"varint,91,opt,name=is_exporting,json=isExporting,proto3" json:"is_exporting,omitempty"`
+	// The share of its cores that a metadata node has used in the last seconds.
+	CpuFraction   float64 `protobuf:"fixed64,92,opt,name=cpu_fraction,json=cpuFraction,proto3" json:"cpu_fraction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3098,6 +3100,13 @@ func (x *NodeStats) GetIsExporting() bool {
 		return x.IsExporting
 	}
 	return false
+}
+
+func (x *NodeStats) GetCpuFraction() float64 {
+	if x != nil {
+		return x.CpuFraction
+	}
+	return 0
 }
 
 // ShardLoad is the latest measurement of a shard. See api.Group.
@@ -3730,10 +3739,12 @@ type MapUpdate struct {
 	//	*MapUpdate_PublishSplit
 	//	*MapUpdate_FinishedSplitId
 	//	*MapUpdate_MinShardCount
-	//	*MapUpdate_GroupMoves
+	//	*MapUpdate_GroupMove
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
 	// Accompanies the updates of splits, which fail in another history.
 	HistoryId string `protobuf:"bytes,93,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Accompanies start_split, and sets is_placed_by_load in both groups.
+	SplitsByLoad bool `protobuf:"varint,96,opt,name=splits_by_load,json=splitsByLoad,proto3" json:"splits_by_load,omitempty"`
 	// Accompanies advance_gc_epoch, which has no effect at another epoch.
 	BaseGcEpoch uint64 `protobuf:"varint,13,opt,name=base_gc_epoch,json=baseGcEpoch,proto3" json:"base_gc_epoch,omitempty"`
 	// Accompanies new_history_id.
@@ -3943,10 +3954,10 @@ func (x *MapUpdate) GetMinShardCount() uint32 {
 	return 0
 }
 
-func (x *MapUpdate) GetGroupMoves() *GroupMoves {
+func (x *MapUpdate) GetGroupMove() *GroupMove {
 	if x != nil {
-		if x, ok := x.Update.(*MapUpdate_GroupMoves); ok {
-			return x.GroupMoves
+		if x, ok := x.Update.(*MapUpdate_GroupMove); ok {
+			return x.GroupMove
 		}
 	}
 	return nil
@@ -3957,6 +3968,13 @@ func (x *MapUpdate) GetHistoryId() string {
 		return x.HistoryId
 	}
 	return ""
+}
+
+func (x *MapUpdate) GetSplitsByLoad() bool {
+	if x != nil {
+		return x.SplitsByLoad
+	}
+	return false
 }
 
 func (x *MapUpdate) GetBaseGcEpoch() uint64 {
@@ -4056,8 +4074,8 @@ type MapUpdate_MinShardCount struct {
 	MinShardCount uint32 `protobuf:"varint,94,opt,name=min_shard_count,json=minShardCount,proto3,oneof"` // Adds groups that exist, and that a forced recovery has removed from the map.
 }
 
-type MapUpdate_GroupMoves struct {
-	GroupMoves *GroupMoves `protobuf:"bytes,95,opt,name=group_moves,json=groupMoves,proto3,oneof"`
+type MapUpdate_GroupMove struct {
+	GroupMove *GroupMove `protobuf:"bytes,95,opt,name=group_move,json=groupMove,proto3,oneof"`
 }
 
 func (*MapUpdate_Settings) isMapUpdate_Update() {}
@@ -4096,53 +4114,9 @@ func (*MapUpdate_FinishedSplitId) isMapUpdate_Update() {}
 
 func (*MapUpdate_MinShardCount) isMapUpdate_Update() {}
 
-func (*MapUpdate_GroupMoves) isMapUpdate_Update() {}
+func (*MapUpdate_GroupMove) isMapUpdate_Update() {}
 
-// GroupMoves changes the voters or preferred leaders of groups. It fails unless each still has its former placement.
-type GroupMoves struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Moves         []*GroupMove           `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GroupMoves) Reset() {
-	*x = GroupMoves{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GroupMoves) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GroupMoves) ProtoMessage() {}
-
-func (x *GroupMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GroupMoves.ProtoReflect.Descriptor instead.
-func (*GroupMoves) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
-}
-
-func (x *GroupMoves) GetMoves() []*GroupMove {
-	if x != nil {
-		return x.Moves
-	}
-	return nil
-}
-
+// GroupMove places a group by load. It fails unless the group still has its former voters and preferred leader.
 type GroupMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -4154,7 +4128,7 @@ type GroupMove struct {
 
 func (x *GroupMove) Reset() {
 	*x = GroupMove{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4140,7 @@ func (x *GroupMove) String() string {
 func (*GroupMove) ProtoMessage() {}
 
 func (x *GroupMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4153,7 @@ func (x *GroupMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMove.ProtoReflect.Descriptor instead.
 func (*GroupMove) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GroupMove) GetGroup() uint32 {
@@ -4215,7 +4189,7 @@ type IsolateRequest struct {
 
 func (x *IsolateRequest) Reset() {
 	*x = IsolateRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4201,7 @@ func (x *IsolateRequest) String() string {
 func (*IsolateRequest) ProtoMessage() {}
 
 func (x *IsolateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4214,7 @@ func (x *IsolateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IsolateRequest.ProtoReflect.Descriptor instead.
 func (*IsolateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *IsolateRequest) GetNamespace() uint64 {
@@ -4268,7 +4242,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4254,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4267,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PartitionList) GetPartitions() []uint32 {
@@ -4322,7 +4296,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4308,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4321,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LossReport) GetSummary() *LossSummary {
@@ -4381,7 +4355,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4367,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4380,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -4426,7 +4400,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4412,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4425,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -4480,7 +4454,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4466,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4479,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -4539,7 +4513,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4551,7 +4525,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4564,7 +4538,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -4591,7 +4565,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4577,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4590,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -4657,7 +4631,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4669,7 +4643,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4682,7 +4656,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -4794,7 +4768,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +4780,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +4793,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -4907,7 +4881,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4919,7 +4893,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +4906,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -4980,7 +4954,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[56]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +4966,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[56]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +4979,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{56}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -5316,7 +5290,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\x120\n" +
 	"\x14compressed_map_delta\x18\x04 \x01(\fR\x12compressedMapDelta\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\tR\x06nodeId\"\xf9\a\n" +
+	" \x01(\tR\x06nodeId\"\x9c\b\n" +
 	"\tNodeStats\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12%\n" +
@@ -5347,7 +5321,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x11directory_version\x18Q \x01(\rR\x10directoryVersion\x12;\n" +
 	"\vshard_loads\x18Z \x03(\v2\x1a.tessera.control.ShardLoadR\n" +
 	"shardLoads\x12!\n" +
-	"\fis_exporting\x18[ \x01(\bR\visExporting\x1a<\n" +
+	"\fis_exporting\x18[ \x01(\bR\visExporting\x12!\n" +
+	"\fcpu_fraction\x18\\ \x01(\x01R\vcpuFraction\x1a<\n" +
 	"\x0eSlowNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
@@ -5396,7 +5371,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\x86\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xa9\n" +
 	"\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
@@ -5420,18 +5395,16 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"startSplit\x12=\n" +
 	"\rpublish_split\x18[ \x01(\v2\x16.tessera.control.SplitH\x00R\fpublishSplit\x12,\n" +
 	"\x11finished_split_id\x18\\ \x01(\x04H\x00R\x0ffinishedSplitId\x12(\n" +
-	"\x0fmin_shard_count\x18^ \x01(\rH\x00R\rminShardCount\x12>\n" +
-	"\vgroup_moves\x18_ \x01(\v2\x1b.tessera.control.GroupMovesH\x00R\n" +
-	"groupMoves\x12\x1d\n" +
+	"\x0fmin_shard_count\x18^ \x01(\rH\x00R\rminShardCount\x12;\n" +
 	"\n" +
-	"history_id\x18] \x01(\tR\thistoryId\x12\"\n" +
+	"group_move\x18_ \x01(\v2\x1a.tessera.control.GroupMoveH\x00R\tgroupMove\x12\x1d\n" +
+	"\n" +
+	"history_id\x18] \x01(\tR\thistoryId\x12$\n" +
+	"\x0esplits_by_load\x18` \x01(\bR\fsplitsByLoad\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
-	"\x06update\">\n" +
-	"\n" +
-	"GroupMoves\x120\n" +
-	"\x05moves\x18\x01 \x03(\v2\x1a.tessera.control.GroupMoveR\x05moves\"}\n" +
+	"\x06update\"}\n" +
 	"\tGroupMove\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12.\n" +
 	"\x06former\x18\x02 \x01(\v2\x16.tessera.control.GroupR\x06former\x12*\n" +
@@ -5529,7 +5502,7 @@ func file_internal_cluster_control_controlpb_control_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),              // 0: tessera.control.Cluster
 	(*Split)(nil),                // 1: tessera.control.Split
@@ -5574,27 +5547,26 @@ var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*NodeReport)(nil),           // 40: tessera.control.NodeReport
 	(*NodeReports)(nil),          // 41: tessera.control.NodeReports
 	(*MapUpdate)(nil),            // 42: tessera.control.MapUpdate
-	(*GroupMoves)(nil),           // 43: tessera.control.GroupMoves
-	(*GroupMove)(nil),            // 44: tessera.control.GroupMove
-	(*IsolateRequest)(nil),       // 45: tessera.control.IsolateRequest
-	(*PartitionList)(nil),        // 46: tessera.control.PartitionList
-	(*LossReport)(nil),           // 47: tessera.control.LossReport
-	(*SettingsUpdate)(nil),       // 48: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),          // 49: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),         // 50: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),           // 51: tessera.control.AuditQuery
-	(*AuditPage)(nil),            // 52: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),        // 53: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),           // 54: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil),  // 55: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),   // 56: tessera.control.ForceRecoverResult
-	nil,                          // 57: tessera.control.NodeStats.SlowNodesEntry
-	nil,                          // 58: tessera.control.NodeReports.ByNodeEntry
-	nil,                          // 59: tessera.control.SettingsUpdate.ValuesEntry
-	nil,                          // 60: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	(*Job)(nil),                  // 61: tessera.control.Job
-	(*GroupEpoch)(nil),           // 62: tessera.control.GroupEpoch
-	(*HistoryCounters)(nil),      // 63: tessera.control.HistoryCounters
+	(*GroupMove)(nil),            // 43: tessera.control.GroupMove
+	(*IsolateRequest)(nil),       // 44: tessera.control.IsolateRequest
+	(*PartitionList)(nil),        // 45: tessera.control.PartitionList
+	(*LossReport)(nil),           // 46: tessera.control.LossReport
+	(*SettingsUpdate)(nil),       // 47: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),          // 48: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),         // 49: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),           // 50: tessera.control.AuditQuery
+	(*AuditPage)(nil),            // 51: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),        // 52: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),           // 53: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil),  // 54: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),   // 55: tessera.control.ForceRecoverResult
+	nil,                          // 56: tessera.control.NodeStats.SlowNodesEntry
+	nil,                          // 57: tessera.control.NodeReports.ByNodeEntry
+	nil,                          // 58: tessera.control.SettingsUpdate.ValuesEntry
+	nil,                          // 59: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	(*Job)(nil),                  // 60: tessera.control.Job
+	(*GroupEpoch)(nil),           // 61: tessera.control.GroupEpoch
+	(*HistoryCounters)(nil),      // 62: tessera.control.HistoryCounters
 }
 var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	5,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -5627,51 +5599,50 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	15, // 27: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
 	24, // 28: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
 	10, // 29: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
-	61, // 30: tessera.control.Command.start_job:type_name -> tessera.control.Job
-	61, // 31: tessera.control.Command.update_job:type_name -> tessera.control.Job
+	60, // 30: tessera.control.Command.start_job:type_name -> tessera.control.Job
+	60, // 31: tessera.control.Command.update_job:type_name -> tessera.control.Job
 	17, // 32: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
 	15, // 33: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
 	9,  // 34: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
 	20, // 35: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
 	33, // 36: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
-	57, // 37: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
+	56, // 37: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
 	32, // 38: tessera.control.NodeStats.shard_loads:type_name -> tessera.control.ShardLoad
 	37, // 39: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
 	7,  // 40: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
 	28, // 41: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
 	31, // 42: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
 	31, // 43: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	58, // 44: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	48, // 45: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	49, // 46: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	50, // 47: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	57, // 44: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	47, // 45: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	48, // 46: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	49, // 47: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
 	27, // 48: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
 	38, // 49: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	46, // 50: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
-	47, // 51: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
+	45, // 50: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
+	46, // 51: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
 	36, // 52: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
 	27, // 53: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	62, // 54: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	61, // 54: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
 	1,  // 55: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
 	1,  // 56: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
-	43, // 57: tessera.control.MapUpdate.group_moves:type_name -> tessera.control.GroupMoves
-	63, // 58: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	43, // 57: tessera.control.MapUpdate.group_move:type_name -> tessera.control.GroupMove
+	62, // 58: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
 	22, // 59: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	44, // 60: tessera.control.GroupMoves.moves:type_name -> tessera.control.GroupMove
-	6,  // 61: tessera.control.GroupMove.former:type_name -> tessera.control.Group
-	6,  // 62: tessera.control.GroupMove.next:type_name -> tessera.control.Group
-	22, // 63: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
-	4,  // 64: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	59, // 65: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	22, // 66: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	53, // 67: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	60, // 68: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	40, // 69: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	6,  // 60: tessera.control.GroupMove.former:type_name -> tessera.control.Group
+	6,  // 61: tessera.control.GroupMove.next:type_name -> tessera.control.Group
+	22, // 62: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
+	4,  // 63: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	58, // 64: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	22, // 65: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	52, // 66: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	59, // 67: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	40, // 68: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -5702,16 +5673,16 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_PublishSplit)(nil),
 		(*MapUpdate_FinishedSplitId)(nil),
 		(*MapUpdate_MinShardCount)(nil),
-		(*MapUpdate_GroupMoves)(nil),
+		(*MapUpdate_GroupMove)(nil),
 	}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[54].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_controlpb_control_proto_rawDesc), len(file_internal_cluster_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,9 @@ func (b *Builder) PutNode(node clustermap.Node) {
 		return
 	}
 	b.Nodes[node.ID] = &node
+	if previous == nil && node.Role == clustermap.RoleMetadata {
+		b.Groups = placement.MarkPlacedByLoad(b.Groups, false)
+	}
 	if previous != nil && previous.Domain != node.Domain {
 		for index, partition := range b.Table {
 			b.Table[index] = partition.WithRelabeled(node.ID)
@@ -115,7 +118,8 @@ func (b *Builder) ApplyUpdate(request *controlpb.MapUpdate) error {
 		b.GCEpoch, b.GCEpochTime, b.PinExpiryCount = b.GCEpoch+1, b.now, b.PinExpiryCount+1
 	case *controlpb.MapUpdate_TargetVersion:
 		return b.startFinalization(update.TargetVersion)
-	case *controlpb.MapUpdate_StartSplit, *controlpb.MapUpdate_PublishSplit, *controlpb.MapUpdate_FinishedSplitId, *controlpb.MapUpdate_MinShardCount:
+	case *controlpb.MapUpdate_StartSplit, *controlpb.MapUpdate_PublishSplit, *controlpb.MapUpdate_FinishedSplitId, *controlpb.MapUpdate_MinShardCount,
+		*controlpb.MapUpdate_GroupMove:
 		return b.applyShardUpdate(request)
 	case *controlpb.MapUpdate_Settings:
 		return b.updateSettings(update.Settings.GetValues())

@@ -17,7 +17,14 @@ func (b *Builder) applyShardUpdate(request *controlpb.MapUpdate) error {
 	}
 	switch update := request.Update.(type) {
 	case *controlpb.MapUpdate_StartSplit:
-		return b.startSplit(int(update.StartSplit.GetParent()), update.StartSplit.GetFirst(), update.StartSplit.GetLast())
+		requested := clustermap.DecodeSplit(update.StartSplit)
+		err := b.startSplit(requested.Parent, requested.First, requested.Last)
+		if err == nil && request.SplitsByLoad {
+			b.Groups = placement.MarkPlacedByLoad(b.Groups, true)
+		}
+		return err
+	case *controlpb.MapUpdate_GroupMove:
+		return b.moveGroup(update.GroupMove)
 	case *controlpb.MapUpdate_PublishSplit:
 		return b.publishSplit(clustermap.DecodeSplit(update.PublishSplit))
 	case *controlpb.MapUpdate_MinShardCount:
@@ -94,4 +101,17 @@ func (b *Builder) publishSplit(split routing.Split) error {
 func (b *Builder) isGroupPinned(groupID int) bool {
 	_, isPending := b.FindPendingSplit(groupID - 1)
 	return isPending
+}
+
+// moveGroup refuses a move that was planned for another placement, or for nodes that are no longer in service.
+func (b *Builder) moveGroup(move *controlpb.GroupMove) error {
+	groupID, next := int(move.GetGroup()), move.GetNext()
+	isUnavailable := func(nodeID string) bool { return !b.IsUp(nodeID) || b.Nodes[nodeID].IsDraining }
+	if groupID >= len(b.Groups) || b.isGroupPinned(groupID) || slices.ContainsFunc(next.GetVoters(), isUnavailable) || len(next.GetVoters()) != len(b.Groups[groupID].Voters) ||
+		!b.Groups[groupID].Equal(placement.Group{Voters: move.GetFormer().GetVoters(), PreferredLeader: move.GetFormer().GetPreferredLeader()}) {
+		return rpc.Errorf(rpc.FailedPrecondition, "group %d or its next voters have changed since the move was planned", groupID)
+	}
+	b.Groups = placement.MarkPlacedByLoad(b.Groups, true)
+	b.Groups[groupID].Voters, b.Groups[groupID].PreferredLeader = next.Voters, next.PreferredLeader
+	return nil
 }
