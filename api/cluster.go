@@ -134,7 +134,7 @@ type Group struct {
 	Load *GroupLoad `json:"load,omitempty"`
 	// Split is nil for the groups with which the cluster was created.
 	Split *GroupSplit `json:"split,omitempty"`
-	// IsUnused marks the group of an abandoned split, which the next split uses.
+	// IsUnused marks the group of an abandoned split, which holds no namespace.
 	IsUnused bool `json:"unused,omitempty"`
 }
 

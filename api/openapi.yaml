@@ -2202,7 +2202,7 @@ components:
         load: {$ref: "#/components/schemas/GroupLoad"}
         split: {$ref: "#/components/schemas/GroupSplit"}
         unused:
-          description: Marks the group of an abandoned split, which the next split uses.
+          description: Marks the group of an abandoned split, which holds no namespace.
           type: boolean
     GroupLoad:
       description: The latest measurement of a journal shard.

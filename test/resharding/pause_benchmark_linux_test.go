@@ -35,7 +35,7 @@ func BenchmarkSplitPause(b *testing.B) {
 				name := rand.Text()
 				operations[position] = api.Operation{Op: api.OpPut, Path: name[:1] + "/" + name}
 			}
-			result, err := owner.Commit(b.Context(), namespace, client.CommitRequest{Operations: operations})
+			result, err := owner.Commit(b.Context(), namespace, client.Commit{Operations: operations})
 			require.NoError(b, err)
 			cursor = api.Cursor{Namespace: namespace, Seq: result.Seq}
 		}

@@ -63,7 +63,7 @@ const (
 	SplitBySize      LoadActionKind = "split_by_size"
 )
 
-// LoadAction gives a group the Placement, or splits off its namespaces First through Last.
+// LoadAction gives a group the Placement, or splits its namespaces First through Last off into a group with that Placement.
 type LoadAction struct {
 	Kind        LoadActionKind
 	GroupID     int
@@ -119,7 +119,9 @@ func (p *loadPlanner) computeReplicaLoad(group Group, nodeID string, utilization
 func (p *loadPlanner) listBusyNodes() (nodeIDs []string) {
 	for _, node := range p.Nodes {
 		isBusy := p.CPUFractions[node.ID] >= busyCPUFraction && p.nodeLoads[node.ID]*p.candidates[node.ID].weight >= minBusyLoad
-		if isBusy && slices.ContainsFunc(p.Nodes, func(other Node) bool { return other.isEligible() && p.canReceive(other.ID, 0, node.ID) }) {
+		if isBusy && slices.ContainsFunc(p.Nodes, func(other Node) bool {
+			return other.isEligible() && p.canReceive(other.ID, 0, node.ID, maxReceiverRatio)
+		}) {
 			nodeIDs = append(nodeIDs, node.ID)
 		}
 	}
@@ -134,7 +136,7 @@ func (p *loadPlanner) planMove(busyNodes []string) (action LoadAction, isNeeded 
 			if !load.CanMove || load.Utilization < minMovedUtilization {
 				continue
 			}
-			if placement, gain := p.findPlacement(p.Groups[groupID], load.Utilization, busyID); gain > bestGain {
+			if placement, gain := p.findPlacement(p.Groups[groupID], load.Utilization, busyID, maxReceiverRatio); gain > bestGain {
 				action, bestGain = LoadAction{Kind: MoveGroup, GroupID: groupID, Placement: placement}, gain
 			}
 		}
@@ -145,8 +147,9 @@ func (p *loadPlanner) planMove(busyNodes []string) (action LoadAction, isNeeded 
 	return LoadAction{}, false
 }
 
-// findPlacement returns the best move of utilization from the placement current that relieves busyID. gain is 0 if there is none.
-func (p *loadPlanner) findPlacement(current Group, utilization float64, busyID string) (best Group, gain float64) {
+// findPlacement returns the best move of utilization from the placement current that relieves busyID, and leaves
+// each receiver within maxRatio of its load. gain is 0 if there is none.
+func (p *loadPlanner) findPlacement(current Group, utilization float64, busyID string, maxRatio float64) (best Group, gain float64) {
 	if !slices.Contains(current.Voters, busyID) {
 		return best, 0
 	}
@@ -156,7 +159,7 @@ func (p *loadPlanner) findPlacement(current Group, utilization float64, busyID s
 		}
 		for _, leaderID := range listLeaderCandidates(voters, p.candidates, p.gatewaySites) {
 			next := Group{Voters: voters, PreferredLeader: leaderID}
-			if nextGain := p.computeGain(current, next, utilization, busyID); nextGain > gain {
+			if nextGain := p.computeGain(current, next, utilization, busyID, maxRatio); nextGain > gain {
 				best, gain = next, nextGain
 			}
 		}
@@ -183,16 +186,16 @@ func (p *loadPlanner) canHost(current, voters []string) bool {
 	return len(voters) == len(current) && countPairsInOneSite(voters, p.candidates) <= countPairsInOneSite(current, p.candidates)
 }
 
-func (p *loadPlanner) canReceive(nodeID string, addedLoad float64, busyID string) bool {
-	return p.nodeLoads[nodeID]+addedLoad <= maxReceiverRatio*p.nodeLoads[busyID] && p.CPUFractions[nodeID] < maxReceiverRatio*p.CPUFractions[busyID]
+func (p *loadPlanner) canReceive(nodeID string, addedLoad float64, busyID string, maxRatio float64) bool {
+	return p.nodeLoads[nodeID]+addedLoad <= maxRatio*p.nodeLoads[busyID] && p.CPUFractions[nodeID] < maxReceiverRatio*p.CPUFractions[busyID]
 }
 
 // computeGain returns by how much a move lowers the sum of the nodes' squared loads, or 0 if it is not allowed.
-func (p *loadPlanner) computeGain(current, next Group, utilization float64, busyID string) (gain float64) {
+func (p *loadPlanner) computeGain(current, next Group, utilization float64, busyID string, maxRatio float64) (gain float64) {
 	for _, nodeID := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Voters, next.Voters)))) {
 		before := p.nodeLoads[nodeID]
 		change := p.computeReplicaLoad(next, nodeID, utilization) - p.computeReplicaLoad(current, nodeID, utilization)
-		if nodeID == busyID && change >= 0 || change > 0 && !p.canReceive(nodeID, change, busyID) {
+		if nodeID == busyID && change >= 0 || change > 0 && !p.canReceive(nodeID, change, busyID, maxRatio) {
 			return 0
 		}
 		gain -= change * (2*before + change) * p.candidates[nodeID].weight
@@ -223,36 +226,45 @@ func (p *loadPlanner) chooseIdleVoters(current Group, utilization float64) (vote
 	return voters
 }
 
-// planSplitByLoad splits the busiest shard that is limited by its one thread, or of which a part could then leave a busy node.
+// planSplitByLoad splits the busiest shard for which that helps.
 func (p *loadPlanner) planSplitByLoad(busyNodes []string) (action LoadAction, isNeeded bool) {
 	highestUtilization := 0.0
 	for groupID, load := range p.Loads {
-		split, movedShare := LoadAction{Kind: SplitByLoad, GroupID: groupID, Last: math.MaxUint64}, 0.5
+		split, childShare := LoadAction{Kind: SplitByLoad, GroupID: groupID, Last: math.MaxUint64}, 0.5
 		switch {
 		case !load.CanSplit || load.Utilization <= highestUtilization:
 			continue
 		case load.BusiestShare > 0.5 && load.NamespaceCount > 1:
-			split.Kind, split.First, split.Last, movedShare = IsolateNamespace, load.BusiestNamespace, load.BusiestNamespace, 1-load.BusiestShare
+			split.Kind, split.First, split.Last, childShare = IsolateNamespace, load.BusiestNamespace, load.BusiestNamespace, load.BusiestShare
 		case load.MedianByLoad != nil:
 			split.First = *load.MedianByLoad
 		default:
 			continue
 		}
-		group := p.Groups[groupID]
-		isThreadLimited := load.Utilization >= busyUtilization && !slices.ContainsFunc(group.Voters, func(nodeID string) bool { return p.CPUFractions[nodeID] >= busyCPUFraction })
-		if isThreadLimited || slices.ContainsFunc(busyNodes, func(busyID string) bool {
-			// The neighbours of a namespace deserve another node even if they cause little load.
-			separatedShare := movedShare
-			if split.Kind == IsolateNamespace {
-				separatedShare = load.BusiestShare
-			}
-			_, gain := p.findPlacement(group, max(movedShare*load.Utilization, minMovedUtilization), busyID)
-			return gain > 0 && p.computeReplicaLoad(group, busyID, separatedShare*load.Utilization) >= minSplitShare*p.nodeLoads[busyID]
-		}) {
+		var isUseful bool
+		if split.Placement, isUseful = p.placeChild(p.Groups[groupID], load.Utilization, childShare, busyNodes); isUseful {
 			action, isNeeded, highestUtilization = split, true, load.Utilization
 		}
 	}
 	return action, isNeeded
+}
+
+// placeChild places a child with childShare of the utilization of parent. The split is useful if one
+// thread limits parent, or if one of the two parts can leave a busy node.
+func (p *loadPlanner) placeChild(parent Group, utilization, childShare float64, busyNodes []string) (child Group, isUseful bool) {
+	for _, busyID := range busyNodes {
+		if p.computeReplicaLoad(parent, busyID, childShare*utilization) < minSplitShare*p.nodeLoads[busyID] {
+			continue
+		}
+		// A child that starts on other nodes is copied once, and at their cost. A split cannot repeat, so it needs no margin.
+		if _, gain := p.findPlacement(parent, max((1-childShare)*utilization, minMovedUtilization), busyID, maxReceiverRatio); gain > 0 {
+			if child, gain = p.findPlacement(parent, childShare*utilization, busyID, 1); gain > 0 {
+				return child, true
+			}
+			return parent, true
+		}
+	}
+	return parent, utilization >= busyUtilization && !slices.ContainsFunc(parent.Voters, func(nodeID string) bool { return p.CPUFractions[nodeID] >= busyCPUFraction })
 }
 
 // planSplitBySize splits the largest shard above the limit. A namespace cannot be divided, so the others must be worth a group.
@@ -260,7 +272,8 @@ func (p *loadPlanner) planSplitBySize() (action LoadAction, isNeeded bool) {
 	largestBytes := p.MaxShardBytes
 	for groupID, load := range p.Loads {
 		if load.CanSplit && load.Bytes > largestBytes && load.MedianBySize != nil && load.Bytes-load.LargestBytes >= p.MaxShardBytes/4 {
-			action, isNeeded, largestBytes = LoadAction{Kind: SplitBySize, GroupID: groupID, First: *load.MedianBySize, Last: math.MaxUint64}, true, load.Bytes
+			action = LoadAction{Kind: SplitBySize, GroupID: groupID, Placement: p.Groups[groupID], First: *load.MedianBySize, Last: math.MaxUint64}
+			isNeeded, largestBytes = true, load.Bytes
 		}
 	}
 	return action, isNeeded

@@ -155,8 +155,7 @@ func (s *loadSimulation) applyAction(action LoadAction) {
 		var err error
 		s.routes, err = s.routes.WithSplit(routing.Split{ID: uint64(len(s.actions)), Parent: action.GroupID - 1, Child: len(s.groups) - 1, First: action.First, Last: action.Last})
 		require.NoError(s.t, err)
-		parent := s.groups[action.GroupID]
-		s.groups = append(s.groups, Group{Voters: parent.Voters, PreferredLeader: parent.PreferredLeader})
+		s.groups = append(s.groups, Group{Voters: action.Placement.Voters, PreferredLeader: action.Placement.PreferredLeader})
 		require.NotEmpty(s.t, s.listNamespaces()[action.GroupID], "%+v", action)
 		require.NotEmpty(s.t, s.listNamespaces()[len(s.groups)-1], "%+v", action)
 	}

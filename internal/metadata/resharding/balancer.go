@@ -36,7 +36,8 @@ const (
 	maxCheapNamespaceCount = 10_000
 	sizeInterval           = time.Minute
 	// A group whose voters have moved, or whose split was abandoned, is left alone for cooldownPeriodCount periods.
-	cooldownPeriodCount = 20
+	cooldownPeriodCount     = 20
+	maxSampleAgePeriodCount = 4
 	// maxChildCount leaves some of the 256 splits that a shard can record to the operator.
 	maxChildCount = 224
 )
@@ -53,7 +54,7 @@ type Balancer struct {
 	AreGroupsHealthy func(ctx context.Context) bool
 
 	loads atomic.Pointer[[]*controlpb.ShardLoad]
-	// samples are consecutive, and share their placements and routes.
+	// samples share their placements and routes.
 	samples []*sample
 	sizes   map[int]sizeSample
 	// These are by group ID.
@@ -63,10 +64,21 @@ type Balancer struct {
 
 // sample is one measurement of the cluster.
 type sample struct {
+	time       time.Time
 	clusterMap *clustermap.Map
 	// statistics is indexed by shard. It is nil for a shard that is not routed or has not answered.
 	statistics []*shardpb.Statistics
 	reports    map[string]*controlpb.NodeReport
+}
+
+// getUtilization is at most the cores that the busiest voter used. Any more is time spent waiting for the disk or for other processes, which no split reduces.
+func (s *sample) getUtilization(shard int) float64 {
+	usedCores := 0.0
+	for _, nodeID := range s.clusterMap.Groups[shard+1].Voters {
+		stats := s.reports[nodeID].GetStats()
+		usedCores = max(usedCores, stats.GetCpuFraction()*float64(stats.GetCoreCount()))
+	}
+	return min(s.statistics[shard].Utilization, usedCores)
 }
 
 type sizeSample struct {
@@ -106,7 +118,7 @@ func (b *Balancer) measureCluster(ctx context.Context) *sample {
 	defer cancel()
 	current := b.Coordinator.Control.Map()
 	routes := current.GetRoutes()
-	taken := &sample{clusterMap: current, statistics: make([]*shardpb.Statistics, current.ShardCount()), reports: b.ListReports(ctx)}
+	taken := &sample{time: time.Now(), clusterMap: current, statistics: make([]*shardpb.Statistics, current.ShardCount()), reports: b.ListReports(ctx)}
 	needsSizes := make([]bool, current.ShardCount())
 	var reads errgroup.Group
 	reads.SetLimit(maxParallelReads)
@@ -137,14 +149,17 @@ func (b *Balancer) measureCluster(ctx context.Context) *sample {
 	return taken
 }
 
-// addSample reports whether the samples now cover a whole period in which nothing has changed or failed.
+// addSample reports whether the samples now amount to a whole period in which no placement or route has changed.
 func (b *Balancer) addSample(taken *sample) bool {
 	current := taken.clusterMap
+	// A saturated shard often has a new leader, which has measured nothing yet. That must not discard the earlier samples.
 	isIncomplete := slices.ContainsFunc(current.GetRoutes().ListShards(), func(shard int) bool { return taken.statistics[shard].GetWindowNs() == 0 })
 	if isIncomplete || len(current.PendingSplits) > 0 {
-		b.samples = nil
 		return false
 	}
+	b.samples = slices.DeleteFunc(b.samples, func(earlier *sample) bool {
+		return taken.time.Sub(earlier.time) > maxSampleAgePeriodCount*balancerPeriod.Get(b.Settings)
+	})
 	if len(b.samples) > 0 {
 		first := b.samples[0].clusterMap
 		if first.HistoryID != current.HistoryID || len(first.Splits) != len(current.Splits) || !slices.EqualFunc(first.Groups, current.Groups, placement.Group.Equal) {
@@ -188,7 +203,7 @@ func (b *Balancer) buildInput() placement.LoadInput {
 		}
 		load.BusiestNamespace, load.BusiestShare = getBusiest(latest.statistics[shard])
 		for _, taken := range b.samples {
-			load.Utilization += taken.statistics[shard].Utilization / float64(len(b.samples))
+			load.Utilization += taken.getUtilization(shard) / float64(len(b.samples))
 			if namespace, share := getBusiest(taken.statistics[shard]); namespace == load.BusiestNamespace {
 				load.BusiestShare = min(load.BusiestShare, share)
 			} else {
@@ -226,7 +241,10 @@ func (b *Balancer) applyAction(ctx context.Context, measured *clustermap.Map, ac
 		event.Detail = fmt.Sprintf("%s %016x to %016x", action.Kind, action.First, action.Last)
 		b.splitTimes[splitAttempt{action.GroupID, measured.GetRoutes().CountChildren(action.GroupID - 1)}] = time.Now()
 		split := routing.Split{Parent: action.GroupID - 1, First: action.First, Last: action.Last}
-		return event, b.Coordinator.startSplit(ctx, split, action.Kind != placement.SplitBySize, event)
+		if action.Kind == placement.SplitBySize {
+			return event, b.Coordinator.startSplit(ctx, split, nil, event)
+		}
+		return event, b.Coordinator.startSplit(ctx, split, clustermap.EncodeGroup(action.Placement), event)
 	}
 	event.Detail = fmt.Sprintf("%s to %v, led by %s", action.Kind, action.Placement.Voters, action.Placement.PreferredLeader)
 	if !slices.Equal(former.Voters, action.Placement.Voters) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -19,6 +20,7 @@ func (s *server) newBalancerStatsSource(isExporting func() bool) func(*control.N
 	var cpu latency.CPUMeter
 	return func(stats *control.NodeStats) {
 		stats.IsExporting, stats.CpuFraction, stats.ShardLoads = isExporting(), float64(cpu.GetFraction()), s.balancer.ListLoads()
+		stats.CoreCount = uint32(runtime.GOMAXPROCS(0))
 	}
 }
 

@@ -2905,8 +2905,9 @@ type NodeStats struct {
 	ShardLoads []*ShardLoad `protobuf:"bytes,90,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
 	// A metadata node is exporting a group for a backup, or did so recently.
 	IsExporting bool `protobuf:"varint,91,opt,name=is_exporting,json=isExporting,proto3" json:"is_exporting,omitempty"`
-	// The share of its cores that a metadata node has used in the last seconds.
+	// The share of its core_count cores that a metadata node has used in the last seconds.
 	CpuFraction   float64 `protobuf:"fixed64,92,opt,name=cpu_fraction,json=cpuFraction,proto3" json:"cpu_fraction,omitempty"`
+	CoreCount     uint32  `protobuf:"varint,93,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3105,6 +3106,13 @@ func (x *NodeStats) GetIsExporting() bool {
 func (x *NodeStats) GetCpuFraction() float64 {
 	if x != nil {
 		return x.CpuFraction
+	}
+	return 0
+}
+
+func (x *NodeStats) GetCoreCount() uint32 {
+	if x != nil {
+		return x.CoreCount
 	}
 	return 0
 }
@@ -3743,8 +3751,8 @@ type MapUpdate struct {
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
 	// Accompanies the updates of splits, which fail in another history.
 	HistoryId string `protobuf:"bytes,93,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// Accompanies start_split, and sets is_placed_by_load in both groups.
-	SplitsByLoad bool `protobuf:"varint,96,opt,name=splits_by_load,json=splitsByLoad,proto3" json:"splits_by_load,omitempty"`
+	// Accompanies a start_split by load. It places the child, and sets is_placed_by_load in every group.
+	ChildPlacement *Group `protobuf:"bytes,96,opt,name=child_placement,json=childPlacement,proto3" json:"child_placement,omitempty"`
 	// Accompanies advance_gc_epoch, which has no effect at another epoch.
 	BaseGcEpoch uint64 `protobuf:"varint,13,opt,name=base_gc_epoch,json=baseGcEpoch,proto3" json:"base_gc_epoch,omitempty"`
 	// Accompanies new_history_id.
@@ -3970,11 +3978,11 @@ func (x *MapUpdate) GetHistoryId() string {
 	return ""
 }
 
-func (x *MapUpdate) GetSplitsByLoad() bool {
+func (x *MapUpdate) GetChildPlacement() *Group {
 	if x != nil {
-		return x.SplitsByLoad
+		return x.ChildPlacement
 	}
-	return false
+	return nil
 }
 
 func (x *MapUpdate) GetBaseGcEpoch() uint64 {
@@ -5290,7 +5298,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\x120\n" +
 	"\x14compressed_map_delta\x18\x04 \x01(\fR\x12compressedMapDelta\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\tR\x06nodeId\"\x9c\b\n" +
+	" \x01(\tR\x06nodeId\"\xbb\b\n" +
 	"\tNodeStats\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12%\n" +
@@ -5322,7 +5330,9 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\vshard_loads\x18Z \x03(\v2\x1a.tessera.control.ShardLoadR\n" +
 	"shardLoads\x12!\n" +
 	"\fis_exporting\x18[ \x01(\bR\visExporting\x12!\n" +
-	"\fcpu_fraction\x18\\ \x01(\x01R\vcpuFraction\x1a<\n" +
+	"\fcpu_fraction\x18\\ \x01(\x01R\vcpuFraction\x12\x1d\n" +
+	"\n" +
+	"core_count\x18] \x01(\rR\tcoreCount\x1a<\n" +
 	"\x0eSlowNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
@@ -5371,7 +5381,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xa9\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xc4\n" +
 	"\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
@@ -5399,8 +5409,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"group_move\x18_ \x01(\v2\x1a.tessera.control.GroupMoveH\x00R\tgroupMove\x12\x1d\n" +
 	"\n" +
-	"history_id\x18] \x01(\tR\thistoryId\x12$\n" +
-	"\x0esplits_by_load\x18` \x01(\bR\fsplitsByLoad\x12\"\n" +
+	"history_id\x18] \x01(\tR\thistoryId\x12?\n" +
+	"\x0fchild_placement\x18` \x01(\v2\x16.tessera.control.GroupR\x0echildPlacement\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
@@ -5627,22 +5637,23 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	1,  // 55: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
 	1,  // 56: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
 	43, // 57: tessera.control.MapUpdate.group_move:type_name -> tessera.control.GroupMove
-	62, // 58: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	22, // 59: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	6,  // 60: tessera.control.GroupMove.former:type_name -> tessera.control.Group
-	6,  // 61: tessera.control.GroupMove.next:type_name -> tessera.control.Group
-	22, // 62: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
-	4,  // 63: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	58, // 64: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	22, // 65: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	52, // 66: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	59, // 67: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	40, // 68: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	6,  // 58: tessera.control.MapUpdate.child_placement:type_name -> tessera.control.Group
+	62, // 59: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	22, // 60: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	6,  // 61: tessera.control.GroupMove.former:type_name -> tessera.control.Group
+	6,  // 62: tessera.control.GroupMove.next:type_name -> tessera.control.Group
+	22, // 63: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
+	4,  // 64: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	58, // 65: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	22, // 66: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	52, // 67: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	59, // 68: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	40, // 69: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }

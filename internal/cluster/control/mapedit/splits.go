@@ -18,11 +18,10 @@ func (b *Builder) applyShardUpdate(request *controlpb.MapUpdate) error {
 	switch update := request.Update.(type) {
 	case *controlpb.MapUpdate_StartSplit:
 		requested := clustermap.DecodeSplit(update.StartSplit)
-		err := b.startSplit(requested.Parent, requested.First, requested.Last)
-		if err == nil && request.SplitsByLoad {
-			b.Groups = placement.MarkPlacedByLoad(b.Groups, true)
+		if request.ChildPlacement != nil {
+			return b.startSplitByLoad(requested, request.ChildPlacement)
 		}
-		return err
+		return b.startSplit(requested.Parent, requested.First, requested.Last)
 	case *controlpb.MapUpdate_GroupMove:
 		return b.moveGroup(update.GroupMove)
 	case *controlpb.MapUpdate_PublishSplit:
@@ -103,13 +102,36 @@ func (b *Builder) isGroupPinned(groupID int) bool {
 	return isPending
 }
 
-// moveGroup refuses a move that was planned for another placement, or for nodes that are no longer in service.
+// checkPlacement refuses a placement of groupID that was planned for nodes that are no longer in service.
+func (b *Builder) checkPlacement(groupID int, next *controlpb.Group) error {
+	isUnavailable := func(nodeID string) bool { return !b.IsUp(nodeID) || b.Nodes[nodeID].IsDraining }
+	if groupID >= len(b.Groups) || b.isGroupPinned(groupID) || len(next.GetVoters()) != len(b.Groups[groupID].Voters) || slices.ContainsFunc(next.GetVoters(), isUnavailable) {
+		return rpc.Errorf(rpc.FailedPrecondition, "group %d is part of a split, or cannot have the voters %v", groupID, next.GetVoters())
+	}
+	return nil
+}
+
+// startSplitByLoad is startSplit whose child starts with its own voters.
+func (b *Builder) startSplitByLoad(requested routing.Split, next *controlpb.Group) error {
+	groupCount := len(b.Groups)
+	err := b.checkPlacement(requested.Parent+1, next)
+	if err == nil {
+		err = b.startSplit(requested.Parent, requested.First, requested.Last)
+	}
+	if err == nil && len(b.Groups) > groupCount {
+		b.Groups[groupCount] = placement.Group{Voters: next.Voters, InitialVoters: next.Voters, PreferredLeader: next.PreferredLeader}
+		b.Groups = placement.MarkPlacedByLoad(b.Groups, true)
+	}
+	return err
+}
+
 func (b *Builder) moveGroup(move *controlpb.GroupMove) error {
 	groupID, next := int(move.GetGroup()), move.GetNext()
-	isUnavailable := func(nodeID string) bool { return !b.IsUp(nodeID) || b.Nodes[nodeID].IsDraining }
-	if groupID >= len(b.Groups) || b.isGroupPinned(groupID) || slices.ContainsFunc(next.GetVoters(), isUnavailable) || len(next.GetVoters()) != len(b.Groups[groupID].Voters) ||
-		!b.Groups[groupID].Equal(placement.Group{Voters: move.GetFormer().GetVoters(), PreferredLeader: move.GetFormer().GetPreferredLeader()}) {
-		return rpc.Errorf(rpc.FailedPrecondition, "group %d or its next voters have changed since the move was planned", groupID)
+	if err := b.checkPlacement(groupID, next); err != nil {
+		return err
+	}
+	if !b.Groups[groupID].Equal(placement.Group{Voters: move.GetFormer().GetVoters(), PreferredLeader: move.GetFormer().GetPreferredLeader()}) {
+		return rpc.Errorf(rpc.FailedPrecondition, "the placement of group %d has changed since the move was planned", groupID)
 	}
 	b.Groups = placement.MarkPlacedByLoad(b.Groups, true)
 	b.Groups[groupID].Voters, b.Groups[groupID].PreferredLeader = next.Voters, next.PreferredLeader
