@@ -1,15 +1,15 @@
 package resharding_test
 
 import (
-	"errors"
-	"strings"
 	"context"
 	"crypto/rand"
+	"errors"
 	"flag"
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -27,10 +27,10 @@ import (
 )
 
 var (
-	executable    = flag.String("tessera", "", "server executable of the benchmarks (default: built from this checkout)")
-	firstCore     = flag.Int("first-core", 0, "the first of the six cores that the metadata nodes get, one each")
+	executable   = flag.String("tessera", "", "server executable of the benchmarks (default: built from this checkout)")
+	firstCore    = flag.Int("first-core", 0, "the first of the six cores that the metadata nodes get, one each")
 	loadDuration = flag.Duration("duration", 5*time.Minute, "duration of the load, of which the last 10 s are measured")
-	assignment    = flag.String("set", "balancer.enabled=true", "one cluster setting, as KEY=VALUE")
+	assignment   = flag.String("set", "balancer.enabled=true", "one cluster setting, as KEY=VALUE")
 )
 
 const (

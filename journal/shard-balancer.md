@@ -1,0 +1,32 @@
+# Balancing shards by load and size
+
+Placement counted groups. With all load on one shard, six metadata nodes served 0.94 times the rate of three.
+
+## The planner
+
+The simulation (`internal/cluster/placement/load_test.go`) has nodes of one core, measurement errors of 7%, and a leader that costs 1.5 to 2.5 followers while the planner assumes 2.
+The table has the means of 40 seeds. "Random" is 6 to 18 nodes with 1 to 16 shards and three Zipf loads in turn; its ratio compares the rate after balancing with that before.
+
+| Version | Twice the nodes: ratio; actions | Random: ratio (worst); actions; sets of voters |
+|---|---|---|
+| A new set of voters if it gains 1.2 times as much as one in use | 2.03; 9.1 | 1.25 (0.98); 5.4; 8.5 |
+| A new set only if no move or split helps without one | 2.01; 9.3 | 1.29 (0.94); 7.4; 7.3 |
+| An action by load exempts every group from moves by count, not only its own | 2.03; 7.8 | 1.29 (1.00); 5.6; 7.3 |
+| A child starts on the nodes that will serve it | 2.08; 4.0 | 1.28 (1.00); 3.5; 7.3 |
+
+From the third row on, the new nodes join one at a time, and each clears the exemptions.
+
+- I expected the losses of rate to come from measurement errors. They came from the planner by count, which filled the node that a move had just relieved.
+- The design created each child on its parent's voters and moved it afterwards. That copies it twice, the first time at the cost of the saturated nodes.
+- Moving single voters, as the planner by count does, was not built for load. It gives nearly every group its own set of voters.
+
+## What counts as busy
+
+| Signal | Verdict |
+|---|---|
+| Commands per second | Not used. One commit can have a thousand operations, and no rate says how much a node can take |
+| The share of time spent applying | Divides a node's load among its groups. Alone it would split a shard whose disk is slow, so it is capped at the cores that its voters used |
+| The node's CPU time | Decides whether a node is busy, and whether another can receive |
+
+The first version discarded its samples whenever a shard had a new leader. In a real run it did not act for 60 s at 60% utilization.
+A second run showed why: the detection of slow nodes takes a saturated leader among idle peers for slow, and moved it six times in 39 s. An incomplete sample is now skipped instead.
