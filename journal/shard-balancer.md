@@ -29,4 +29,4 @@ From the third row on, the new nodes join one at a time, and each clears the exe
 | The node's CPU time | Decides whether a node is busy, and whether another can receive |
 
 The first version discarded its samples whenever a shard had a new leader. In a real run it did not act for 60 s at 60% utilization.
-A second run showed why: the detection of slow nodes takes a saturated leader among idle peers for slow, and moved it six times in 39 s. An incomplete sample is now skipped instead.
+The likely cause showed in a second run, on a contended host: the detection of slow nodes reported a saturated voter among idle peers six times in 39 s, which moves leaders. An incomplete sample is now skipped instead.
