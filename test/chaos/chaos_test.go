@@ -2,17 +2,17 @@
 package chaos_test
 
 import (
-	"slices"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/bench/chaos"
 	"github.com/tessera-drive/tessera/internal/bench/history"
+	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/runner"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
 	"github.com/tessera-drive/tessera/internal/localcluster"

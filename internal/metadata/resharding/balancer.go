@@ -242,9 +242,9 @@ func (b *Balancer) applyAction(ctx context.Context, measured *clustermap.Map, ac
 		b.splitTimes[splitAttempt{action.GroupID, measured.GetRoutes().CountChildren(action.GroupID - 1)}] = time.Now()
 		split := routing.Split{Parent: action.GroupID - 1, First: action.First, Last: action.Last}
 		if action.Kind == placement.SplitBySize {
-			return event, b.Coordinator.startSplit(ctx, split, nil, event)
+			return event, b.Coordinator.StartSplit(ctx, split, nil, event)
 		}
-		return event, b.Coordinator.startSplit(ctx, split, clustermap.EncodeGroup(action.Placement), event)
+		return event, b.Coordinator.StartSplit(ctx, split, clustermap.EncodeGroup(action.Placement), event)
 	}
 	event.Detail = fmt.Sprintf("%s to %v, led by %s", action.Kind, action.Placement.Voters, action.Placement.PreferredLeader)
 	if !slices.Equal(former.Voters, action.Placement.Voters) {

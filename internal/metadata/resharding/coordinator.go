@@ -217,9 +217,9 @@ func (c *Coordinator) beginOrAbort(ctx context.Context, current *clustermap.Map,
 	return status, true, err
 }
 
-// startSplit returns once the map has a split with the parent and the range of requested. It gives
+// StartSplit returns once the map has a split with the parent and the range of requested. It gives
 // rpc.AlreadyExists while another split involves that parent. Only a split by load has a childPlacement.
-func (c *Coordinator) startSplit(ctx context.Context, requested routing.Split, childPlacement *controlpb.Group, events ...*accounts.AuditEvent) error {
+func (c *Coordinator) StartSplit(ctx context.Context, requested routing.Split, childPlacement *controlpb.Group, events ...*accounts.AuditEvent) error {
 	current := c.Control.Map()
 	if !c.hasVerifiedRoutes(current) {
 		return rpc.Errorf(rpc.Unavailable, "%v", errUnknownRoutes)
@@ -245,7 +245,7 @@ func (c *Coordinator) IsolateNamespace(ctx context.Context, request *controlpb.I
 		case startedHistoryID == current.HistoryID:
 			return nil, rpc.Errorf(rpc.FailedPrecondition, "the split of group %d was abandoned, and changed nothing; the log of the control group's leader has the reason", owner+1)
 		default:
-			err := c.startSplit(ctx, routing.Split{Parent: owner, First: namespace, Last: namespace}, nil, request.AuditEvents...)
+			err := c.StartSplit(ctx, routing.Split{Parent: owner, First: namespace, Last: namespace}, nil, request.AuditEvents...)
 			if code := rpc.GetCode(err); err == nil {
 				startedHistoryID = current.HistoryID
 			} else if code != rpc.AlreadyExists && code != rpc.Unavailable {

@@ -340,5 +340,5 @@ func (w *worker) requestSplit() {
 		return
 	}
 	first := uint64(w.selectScope().Namespace)
-	_ = coordinator.StartSplit(w.ctx, routes.FindShard(first), first, []uint64{first, math.MaxUint64}[w.random.IntN(2)])
+	_ = coordinator.StartSplit(w.ctx, routing.Split{Parent: routes.FindShard(first), First: first, Last: []uint64{first, math.MaxUint64}[w.random.IntN(2)]}, nil)
 }
