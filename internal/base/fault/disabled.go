@@ -20,6 +20,9 @@ func IsReachable(string) bool { return true }
 // IsMethodBlocked returns false.
 func IsMethodBlocked(uint32) bool { return false }
 
+// IsSplitStepBlocked returns false.
+func IsSplitStepBlocked(string) bool { return false }
+
 // WaitUntilReachable returns at once.
 func WaitUntilReachable(context.Context, string) error { return nil }
 

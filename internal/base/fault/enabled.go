@@ -50,6 +50,11 @@ func IsMethodBlocked(method uint32) bool {
 	return slices.Contains(conditions.Load().BlockedMethods, method)
 }
 
+// IsSplitStepBlocked reports whether Conditions.BlockedSplitSteps has step.
+func IsSplitStepBlocked(step string) bool {
+	return slices.Contains(conditions.Load().BlockedSplitSteps, step)
+}
+
 // WaitUntilReachable blocks while peerAddress is blocked, as TCP does during a partition.
 func WaitUntilReachable(ctx context.Context, peerAddress string) error {
 	for ctx.Err() == nil && !IsReachable(peerAddress) {

@@ -38,6 +38,8 @@ type Conditions struct {
 	BlockedAddresses []string `json:"blocked_addresses,omitempty"`
 	// BlockedMethods are the RPC methods that this node's routers deliver to no leader, by any path.
 	BlockedMethods []uint32 `json:"blocked_methods,omitempty"`
+	// BlockedSplitSteps are the actions of a journalpb.SplitCommand that this node logs and does not send when it drives a split.
+	BlockedSplitSteps []string `json:"blocked_split_steps,omitempty"`
 	// Links impair what this node sends. The first element that lists a peer applies.
 	Links []LinkConditions `json:"links,omitempty"`
 	// SyncDelay is added to every fsync.

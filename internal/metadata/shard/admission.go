@@ -62,10 +62,11 @@ func (c *pendingCommand) getFlow() flow { return flow{c.namespace, c.class, c.is
 type admissionQueue struct {
 	commands   *fairqueue.Queue[flow, pendingCommand]
 	deliveries *deliveryLimiter
+	split      splitThrottle
 }
 
 func newAdmissionQueue() *admissionQueue {
-	return &admissionQueue{fairqueue.New[flow, pendingCommand](roundCost), newDeliveryLimiter()}
+	return &admissionQueue{commands: fairqueue.New[flow, pendingCommand](roundCost), deliveries: newDeliveryLimiter()}
 }
 
 func (q *admissionQueue) isEmpty() bool { return q.commands.GetKeyCount() == 0 }
@@ -116,7 +117,9 @@ func (q *admissionQueue) hasCredit(candidate flow, now time.Time) bool {
 
 // peekCommand returns the next command of a flow with credit.
 func (q *admissionQueue) peekCommand(now time.Time) (command pendingCommand, isFound bool) {
-	return q.commands.PeekEligible(func(candidate flow) bool { return q.hasCredit(candidate, now) })
+	return q.commands.PeekEligible(func(candidate flow) bool {
+		return q.hasCredit(candidate, now) && q.split.hasCredit(candidate.namespace, now)
+	})
 }
 
 // popBatch removes the commands of the next Raft entry. It returns at least one if any has credit.
@@ -130,6 +133,7 @@ func (q *admissionQueue) popBatch() (batch []pendingCommand) {
 		if q.commands.Pop(); command.isCommit {
 			command.estimatedEntryBytes = q.deliveries.chargeEstimate(command.namespace, len(command.encoded), now)
 		}
+		q.split.chargeCommand(command, now)
 		batch, batchCost = append(batch, command), batchCost+command.cost
 	}
 	return batch
@@ -154,11 +158,11 @@ func (q *admissionQueue) removeExpired(now time.Time) (expired []pendingCommand)
 }
 
 // measureDelays returns the median among flows of the age of their oldest commands, and the ages of the flows
-// that wait longer. The median leaves out the flows that may wait for deliveries. Each age is as of now.
+// that wait longer. The median leaves out the flows that may wait for deliveries or a split. Each age is as of now.
 func (q *admissionQueue) measureDelays(now time.Time) (shardDelay time.Duration, flowDelays []*shardpb.FlowDelay) {
 	var ages []time.Duration
 	for candidate, oldest := range q.commands.Heads() {
-		if !candidate.isCommit || q.deliveries.buckets[candidate.namespace] == nil {
+		if (!candidate.isCommit || q.deliveries.buckets[candidate.namespace] == nil) && !q.split.appliesTo(candidate.namespace, now) {
 			ages = append(ages, max(0, now.Sub(oldest.arrivalTime)))
 		}
 	}

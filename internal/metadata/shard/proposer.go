@@ -14,7 +14,7 @@ import (
 // backlog waits in the admission queue, where the order is fair.
 const maxBatchesInFlight = 4
 
-// creditCheckInterval is how often a queue whose commands all wait for deliveries is examined.
+// creditCheckInterval is how often a queue whose commands all wait for credit is examined.
 const creditCheckInterval = 10 * time.Millisecond
 
 // appliedBatch is the result of a Raft entry.
@@ -61,7 +61,7 @@ func (p *proposer) submitCommand(namespace uint64, command pendingCommand) error
 // requestBatch proposes an entry for the queued commands, unless one is already requested or too many are in flight.
 func (p *proposer) requestBatch() {
 	p.mutex.Lock()
-	if !p.isCreditCheckPending && !p.queue.isEmpty() && len(p.queue.deliveries.buckets) > 0 {
+	if !p.isCreditCheckPending && !p.queue.isEmpty() && (len(p.queue.deliveries.buckets) > 0 || p.queue.split.isActive(time.Now())) {
 		p.isCreditCheckPending = true
 		time.AfterFunc(creditCheckInterval, p.checkCredit)
 	}
@@ -104,6 +104,14 @@ func (p *proposer) setDeliveryLimits(filterID uint64, limits deliveryLimits) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queue.deliveries.setLimits(filterID, limits, time.Now())
+}
+
+// addSplitCredit implements split.Environment.ThrottleRange.
+func (p *proposer) addSplitCredit(child *journalpb.ChildRecord, credit int) {
+	p.mutex.Lock()
+	p.queue.split.addCredit(child, credit, time.Now())
+	p.mutex.Unlock()
+	p.requestBatch()
 }
 
 // reportDelays adds the delays of the queue to message, less the roundInterval for which every command may wait.

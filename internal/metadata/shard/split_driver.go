@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
@@ -64,17 +67,39 @@ func (n SplitNetwork) QueryVoters(ctx context.Context, shard int, query *journal
 type splitEnvironment struct {
 	SplitNetwork
 	parent *endpoint
+	logger *slog.Logger
+}
+
+// checkInjectedFault lets a test stop a split before any of its steps.
+func (e splitEnvironment) checkInjectedFault(command *journalpb.Command) error {
+	step := command.GetSplit().ProtoReflect()
+	if name := string(step.WhichOneof(step.Descriptor().Oneofs().Get(0)).Name()); fault.IsSplitStepBlocked(name) {
+		e.logger.Warn("an injected fault blocks the split step " + name)
+		return rpc.Errorf(rpc.Unavailable, "an injected fault blocks the step %s", name)
+	}
+	return nil
+}
+
+func (e splitEnvironment) Execute(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {
+	if err := e.checkInjectedFault(command); err != nil {
+		return nil, err
+	}
+	return e.SplitNetwork.Execute(ctx, shard, command)
 }
 
 func (e splitEnvironment) ViewParent(read func(kv.Reader) error) error {
 	return e.parent.group.View(read)
 }
 
+func (e splitEnvironment) ThrottleRange(child *journalpb.ChildRecord, credit int) {
+	e.parent.proposer.addSplitCredit(child, credit)
+}
+
 func (e splitEnvironment) Now() time.Time { return e.parent.clock.Now() }
 
 func (e splitEnvironment) ProposeInParent(ctx context.Context, command *journalpb.Command) (*journalpb.Result, error) {
 	encoded, err := command.MarshalVT()
-	if err != nil {
+	if err = cmp.Or(err, e.checkInjectedFault(command)); err != nil {
 		return nil, err
 	}
 	result, err := e.parent.group.Propose(ctx, e.parent.encodeBatch([]pendingCommand{{encoded: encoded}}))
@@ -97,7 +122,7 @@ func (s *Service) startSplitDriver(ctx context.Context, id multiraft.GroupID, pa
 	}
 	s.workers.Go(func() {
 		defer parent.isDrivingSplit.Store(false)
-		driver := split.Driver{Environment: splitEnvironment{s.SplitNetwork, parent}, Limits: split.DefaultLimits}
+		driver := split.Driver{Environment: splitEnvironment{s.SplitNetwork, parent, s.logger}, Limits: split.DefaultLimits}
 		for warningTime := time.Now(); ctx.Err() == nil && hasWork(); {
 			stepContext, cancel := context.WithTimeout(ctx, splitStepTimeout)
 			hasProgressed, err := driver.RunStep(stepContext)

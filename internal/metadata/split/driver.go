@@ -6,7 +6,6 @@ package split
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -14,10 +13,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
-
-// maxStalledChunkCount is the number of chunks without a new minimum of the backlog after which the range is frozen,
-// whatever the backlog is. That halves the rate of a range that changes faster than it is copied.
-const maxStalledChunkCount = 8
 
 // DefaultLimits keep the apply time of a chunk or of a pruning command near 10 ms.
 var DefaultLimits = journal.ChunkLimits{KeyCount: 8192, ByteCount: 1 << 20}
@@ -37,6 +32,9 @@ type Environment interface {
 	ProposeInParent(ctx context.Context, command *journalpb.Command) (*journalpb.Result, error)
 	// QueryVoters returns the answer of each voter of shard from its local state. It fails if one does not answer.
 	QueryVoters(ctx context.Context, shard int, query *journalpb.Query) ([]*journalpb.Answer, error)
+	// ThrottleRange lets the commands in the range of child write about keyCount more keys, and then delays them until
+	// the next call or a timeout. A nil child ends that.
+	ThrottleRange(child *journalpb.ChildRecord, keyCount int)
 	// Now returns the time that the parent gives its entries.
 	Now() time.Time
 }
@@ -48,15 +46,15 @@ type Driver struct {
 
 	// origin is the child's state after this driver's last command, or nil. It saves a read in each step.
 	origin *journalpb.Origin
-	// lowestBacklog and stalledChunkCount describe the chunks since the last freeze or the end of the scan.
-	lowestBacklog     uint64
-	stalledChunkCount int
 }
 
 // RunStep sends at most one command. Unless hasProgressed is set, the caller waits briefly before the next step.
 func (d *Driver) RunStep(ctx context.Context) (hasProgressed bool, err error) {
 	origin := d.origin
 	d.origin = nil
+	// The range may change by half a chunk for each chunk that is copied, so the copy catches up under any load.
+	var throttledRange *journalpb.ChildRecord
+	defer func() { d.Environment.ThrottleRange(throttledRange, d.Limits.KeyCount/2) }()
 	var source journal.SplitSource
 	var chunk *journalpb.ImportChunk
 	err = d.Environment.ViewParent(func(state kv.Reader) error {
@@ -75,10 +73,12 @@ func (d *Driver) RunStep(ctx context.Context) (hasProgressed bool, err error) {
 	case !isCurrentImport(origin, split):
 		return d.inspectChild(ctx, source)
 	case split.Phase == journalpb.Split_COPYING && d.shouldFreeze(split, origin.Position):
-		d.origin, d.lowestBacklog, d.stalledChunkCount = origin, math.MaxUint64, 0
+		d.origin = origin
 		return true, d.executeInParent(ctx, source, &journalpb.SplitCommand{Action: &journalpb.SplitCommand_Freeze{Freeze: true}})
 	case chunk != nil:
-		d.recordBacklog(split, origin.Position)
+		if split.Phase == journalpb.Split_COPYING && !journal.IsWithinFreeze(split, d.Environment.Now().UnixNano(), journal.FreezeDuration) {
+			throttledRange = split.Child
+		}
 		return true, d.executeInChild(ctx, source, &journalpb.SplitCommand{Action: &journalpb.SplitCommand_ImportChunk{ImportChunk: chunk}})
 	case !origin.Position.HasAllChanges(split.ChangeCount):
 		return false, nil // The snapshot is stale.
@@ -125,18 +125,7 @@ func (d *Driver) shouldFreeze(split *journalpb.Split, position *journalpb.Import
 	if !position.IsScanComplete || position.ChangeNumber >= split.ChangeCount || journal.IsWithinFreeze(split, d.Environment.Now().UnixNano(), journal.FreezeInterval) {
 		return false
 	}
-	return split.ChangeCount-position.ChangeNumber <= uint64(d.Limits.KeyCount) || d.stalledChunkCount >= maxStalledChunkCount
-}
-
-func (d *Driver) recordBacklog(split *journalpb.Split, position *journalpb.ImportPosition) {
-	switch backlog := split.ChangeCount - position.ChangeNumber; {
-	case !position.IsScanComplete:
-		d.lowestBacklog, d.stalledChunkCount = math.MaxUint64, 0
-	case backlog < d.lowestBacklog:
-		d.lowestBacklog, d.stalledChunkCount = backlog, 0
-	default:
-		d.stalledChunkCount++
-	}
+	return split.ChangeCount-position.ChangeNumber <= uint64(d.Limits.KeyCount)
 }
 
 func (d *Driver) pruneParent(ctx context.Context, source journal.SplitSource) error {

@@ -156,6 +156,8 @@ type driverProcess struct {
 
 func (d *driverProcess) Now() time.Time { return time.Now() }
 
+func (d *driverProcess) ThrottleRange(*journalpb.ChildRecord, int) {}
+
 func (d *driverProcess) ViewParent(read func(kv.Reader) error) error {
 	state := callLocally(d.ctx, &d.cluster.scheduler, d.name+" view", func() *kv.Memory {
 		if d.staleIndex == 0 {

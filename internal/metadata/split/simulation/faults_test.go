@@ -14,7 +14,7 @@ import (
 
 // faultRates are the expected counts in 10,000 steps. The seed chooses them.
 type faultRates struct {
-	crashes, recoveries, restores, aborts, voterChanges, replications, mapRefreshes int
+	crashes, recoveries, restores, aborts, repeatedHistories, voterChanges, replications, mapRefreshes int
 }
 
 func (c *cluster) drawRate(rate int) bool { return c.random.IntN(10_000) < rate }
@@ -40,6 +40,9 @@ func (c *cluster) injectFaults(rates faultRates) {
 		c.replaceLeader(c.selectGroup())
 	case c.drawRate(rates.crashes / 8):
 		c.restartCoordinator()
+	case c.drawRate(rates.repeatedHistories) && len(c.getMap().PendingSplits) > 0:
+		// A leader that is slow to apply its record of the history proposes another, with a later map version.
+		c.startRecordingHistory(c.groups[c.getMap().PendingSplits[0].Parent])
 	case c.drawRate(rates.voterChanges):
 		target := c.selectGroup()
 		target.isFirstVoterDown = !target.isFirstVoterDown

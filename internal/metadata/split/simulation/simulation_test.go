@@ -105,7 +105,7 @@ func (c *cluster) runSimulation() {
 	c.startWorkloads(workloadContext)
 	rates := faultRates{
 		crashes: selectAny(c.random, 0, 20, 100), recoveries: selectAny(c.random, 0, 0, 1, 4), restores: selectAny(c.random, 0, 0, 2), aborts: selectAny(c.random, 0, 0, 5),
-		voterChanges: selectAny(c.random, 0, 10), replications: selectAny(c.random, 10, 500), mapRefreshes: selectAny(c.random, 100, 1000),
+		repeatedHistories: selectAny(c.random, 0, 50), voterChanges: selectAny(c.random, 0, 10), replications: selectAny(c.random, 10, 500), mapRefreshes: selectAny(c.random, 100, 1000),
 	}
 	for c.stepCount < faultStepCount && c.violation == "" {
 		c.injectFaults(rates)
