@@ -188,9 +188,7 @@ func (d *directory) runWorker() {
 		d.mutex.Unlock()
 		for _, opened := range opens {
 			if index, isListed := d.findIndex(siblings, opened.name); isListed {
-				d.order.recordOpen(d.ctx, index, opened, readsWholeFiles, func(owner context.Context, rate float64) int64 {
-					return d.cache.link.computeWindow(owner, rate, d.cache.config.MemorySize)
-				})
+				d.order.recordOpen(d.ctx, index, opened, readsWholeFiles, d.cache.computeWindow)
 			}
 		}
 		next, isFound := d.order.selectNext(len(d.names), int(d.cache.disk.capacity.Load()/sweepDivisor/max(pieceSize, sampledEdges.headSize+sampledEdges.tailSize)))

@@ -161,7 +161,10 @@ func (f *fixture) takeTraffic() (taken traffic) {
 // readRange returns the error of a read within the file, or one that describes wrong bytes.
 func (f *fixture) readRange(reader *Reader, offset, size int64) error {
 	buffer := make([]byte, min(size, reader.file.Size-offset))
-	if _, err := reader.ReadAt(f.t.Context(), buffer, offset); err != nil {
+	if data, release := reader.BorrowRange(offset, len(buffer)); data != nil {
+		defer release()
+		buffer = data
+	} else if _, err := reader.ReadAt(f.t.Context(), buffer, offset); err != nil {
 		return err
 	}
 	if string(buffer) != string(f.data[reader.file.FileID][offset:][:len(buffer)]) {

@@ -98,6 +98,10 @@ func (l *linkEstimator) computeWindow(owner context.Context, readerRate float64,
 	return int64(min(window, float64(memorySize*5/8)/float64(len(l.lastUseTimes))))
 }
 
+func (c *Cache) computeWindow(owner context.Context, readerRate float64) int64 {
+	return c.link.computeWindow(owner, readerRate, c.config.MemorySize)
+}
+
 // waitForPreviewRoom reports false if ctx ends first.
 func (l *linkEstimator) waitForPreviewRoom(ctx context.Context) bool {
 	for ctx.Err() == nil {

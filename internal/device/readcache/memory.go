@@ -74,16 +74,24 @@ func (c *Cache) trimMemoryLocked() {
 	}
 }
 
-// readCached fills buffer from offset in the chunk of source. It reports false unless memory or the disk has that.
-func (c *Cache) readCached(source extent, buffer []byte, offset int) bool {
+// retainReceivedChunk returns nil unless source is in memory.
+func (c *Cache) retainReceivedChunk(source extent) *chunk {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	cached := c.chunks[source.key]
 	if cached == nil || len(cached.data) != source.size {
-		c.mutex.Unlock()
-		return c.disk.readChunk(source.key, source.size, buffer, offset)
+		return nil
 	}
 	c.retainChunkLocked(cached)
-	c.mutex.Unlock()
+	return cached
+}
+
+// readCached fills buffer from offset in the chunk of source. It reports false unless memory or the disk has that.
+func (c *Cache) readCached(source extent, buffer []byte, offset int) bool {
+	cached := c.retainReceivedChunk(source)
+	if cached == nil {
+		return c.disk.readChunk(source.key, source.size, buffer, offset)
+	}
 	c.releaseChunk(cached, copy(buffer, cached.data[offset:]))
 	return true
 }

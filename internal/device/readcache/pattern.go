@@ -103,7 +103,8 @@ func (p *readPattern) recordRead(parent context.Context, read span, now time.Tim
 	rate := current.rate.recordRead(size, now)
 	switch isFrame := current.readSize <= current.expectedSize && current.expectedSize <= maxFrameSize; {
 	case current.isStriding() && current.readSize <= max(2*current.expectedSize, maxFrameSize):
-		if plan.prefersBlocks = true; isFirstRead {
+		if isFirstRead { // A frame that was not predicted does not wait for whole blocks.
+			plan.frame, plan.ctx = span{read.end, read.start + min(current.expectedSize, maxFrameSize)}, current.getContext(parent)
 			plan.prefetches = current.planStrides(previousLength, computeWindow(current.getContext(parent), rate*float64(current.getStrideCost(previousLength))/float64(previousLength)))
 		}
 	case isFrame && current.expectedSize >= minSequentialSize:
@@ -151,7 +152,10 @@ func (p *readPattern) startRun(read span) (started *run, predecessorIndex int) {
 	if index := slices.IndexFunc(p.runs, func(other *run) bool { return other.isNextStride(read.start) }); index >= 0 {
 		previous := p.runs[index]
 		started.prediction, started.isInterleaved, started.expectedSize = previous.prediction, previous.isInterleaved, previous.readSize
-		started.stride, started.strideCount, started.strideEnd = read.start-previous.start, previous.strideCount+1, previous.strideEnd
+		started.stride, started.strideCount = read.start-previous.start, previous.strideCount+1
+		if previous.strideEnd != previous.start {
+			started.strideEnd = previous.strideEnd
+		}
 		return started, index
 	}
 	nearest := slices.MinFunc(p.runs, func(left, right *run) int {

@@ -65,19 +65,43 @@ func (r *Reader) ReadAt(ctx context.Context, buffer []byte, offset int64) (count
 	return count, nil
 }
 
-func (r *Reader) readStep(ctx context.Context, buffer []byte, offset int64) error {
-	c, file, size := r.cache, r.file, int64(len(buffer))
+// BorrowRange is ReadAt without a copy, for size bytes that one chunk in memory holds. Otherwise data is nil, and the call has no effect.
+// The caller does not change data, and calls release once.
+func (r *Reader) BorrowRange(offset int64, size int) (data []byte, release func()) {
+	blocks := r.file.layout.Load()
+	if blocks == nil || offset < 0 || offset >= r.file.Size {
+		return nil, nil
+	}
+	source := r.file.findBlock(blocks, offset)
+	if offset+int64(size) > source.getEnd() {
+		return nil, nil
+	}
+	cached := r.cache.retainReceivedChunk(source)
+	if cached == nil {
+		return nil, nil
+	}
+	_, startPrefetches := r.recordRead(span{offset, offset + int64(size)})
+	startPrefetches()
+	return cached.data[offset-source.offset:][:size], func() { r.cache.releaseChunk(cached, size) }
+}
+
+// recordRead updates the predictions. startPrefetches has an effect only at its first call.
+func (r *Reader) recordRead(read span) (plan readPlan, startPrefetches func()) {
+	c, file, size := r.cache, r.file, read.end-read.start
 	if parent, readSize := r.directory.Load(), r.readSize.Add(size); parent != nil && readSize >= file.Size/2 && readSize-size < file.Size/2 {
 		parent.recordCoverage(file.Size, true)
 	}
 	r.mutex.Lock()
-	plan := r.pattern.recordRead(r.ctx, span{offset, offset + size}, time.Now(), func(owner context.Context, rate float64) int64 {
-		return c.link.computeWindow(owner, rate, c.config.MemorySize)
-	})
-	r.readEdges.recordRead(span{offset, offset + size}, file.Size)
+	defer r.mutex.Unlock()
+	plan = r.pattern.recordRead(r.ctx, read, time.Now(), c.computeWindow)
+	r.readEdges.recordRead(read, file.Size)
 	expectedEdges := r.expectedEdges
-	r.mutex.Unlock()
-	startPrefetches := sync.OnceFunc(func() { r.startPrefetches(plan, expectedEdges) })
+	return plan, sync.OnceFunc(func() { r.startPrefetches(plan, expectedEdges) })
+}
+
+func (r *Reader) readStep(ctx context.Context, buffer []byte, offset int64) error {
+	c, file := r.cache, r.file
+	plan, startPrefetches := r.recordRead(span{offset, offset + int64(len(buffer))})
 	defer startPrefetches()
 	for hasRetried := false; ; {
 		blocks := c.findLayout(file)

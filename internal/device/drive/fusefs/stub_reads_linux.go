@@ -22,12 +22,27 @@ func (f *Filesystem) getStreamingFlags(opened *handle) uint32 {
 	return 0
 }
 
+// borrowedResult lets the kernel copy from the cache's memory.
+type borrowedResult struct {
+	fuse.ReadResult
+	data    []byte
+	release func()
+}
+
+// Slices makes go-fuse call Done only after it has written the reply, also without splice.
+func (r borrowedResult) Slices() ([][]byte, fuse.Status) { return [][]byte{r.data}, fuse.OK }
+
+func (r borrowedResult) Done() { r.release() }
+
 // readStub returns all requested bytes or an error, because the kernel fills the rest of a short read with zeros.
 func (f *Filesystem) readStub(interrupt <-chan struct{}, in *fuse.ReadIn, opened *handle, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	request, offset := f.startRequest(interrupt, &in.InHeader), int64(in.Offset)
 	buffer = buffer[:max(0, min(int64(len(buffer)), opened.placeholder.Size-offset))]
 	var failure error
 	if len(buffer) > 0 {
+		if data, release := opened.reader.BorrowRange(offset, len(buffer)); data != nil {
+			return borrowedResult{fuse.ReadResultData(data), data, release}, f.finishRequest(request, nil)
+		}
 		if length, err := opened.reader.ReadAt(request, buffer, offset); length < len(buffer) {
 			failure, buffer = remoteError{cmp.Or(err, io.ErrUnexpectedEOF)}, nil
 		}
