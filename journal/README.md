@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [CPU time of the block path](block-path-cpu.md)
 - [Large files and large trees](large-files.md)
 - [Range reads](range-reads.md)
+- [The drive's read cache](read-cache.md)
 - [One fetch per block at a gateway](shared-fetches.md)
 - [CPU time of a download](download-cpu.md)
 - [The office cache](office-cache.md)
