@@ -13,7 +13,7 @@ The [first mount](mount-speed.md) reached 650 to 750 MB/s, but it never cancelle
 | Read-ahead fetches whole blocks | The device hashes them, an office cache serves them, and hydration reuses them | Ranges only: no list, but none of the three |
 | A prefetched block waits in memory, and is written to the disk beside the read | The reader's thread only copies | The first mount loaded each block back, in a second read-ahead |
 | A download lives while a context claims it | A seek, a close and an interrupted read all cancel by one rule, and never fail another reader | Cancelling by owner fails the second reader of a block |
-| The window is the lower of the reader's rate and twice the link's, times one second and eight round trips. Active readers share 160 MiB | A proxy at 2 MB/s prefetches 8 MiB, and a copy 160 MiB | 16 times the bytes read, which is now only the ramp |
+| The window is the lower of the reader's rate and the link's, times one second and eight round trips. Active readers share 160 MiB | A proxy at 2 MB/s prefetches 8 MiB, and a copy 160 MiB | 16 times the bytes read, which is now only the ramp |
 | Previews in flight are at most three bandwidth-delay products | They share the device channel with demand reads | The first mount's fixed 24 MiB is 24 s at 1 MB/s |
 | The files are those of the office cache's store, with a CRC-32C per 16 KiB that covers the key and the position | No fsync. A short read checks 16 KiB and not 4 MiB | SHA-256 of the block at each read |
 | A key ends with tags of the namespace and the file | A purge deletes one file's chunks without an index | Keys by hash alone would share blocks between copies, which are now fetched once each |
@@ -27,6 +27,7 @@ A piece is verified by the gateway against the [checksums of its block](range-re
 - **Every unclaimed download should be cancelled.** Small ranges are already sent, so they were only fetched twice.
 - **128 KiB at both ends suits every parser.** It was twice what a short parser reads, and a longer header started read-ahead in each clip. The edges are now those of the last clip. That alone cut 2,000 clips from 500 to 351 MiB.
 - **Opens that continue no sequence reveal a project load.** Among 200 clips, most random opens fall within 16 of one of eight cursors, and each directory counted for itself. Counting all opens in all directories cut the opens before the previews caught up from about 130 to about 30 (single runs on a busy machine).
+- **The shortest request measures the round trip.** A player makes only large ones, so at 100 Mbit/s the estimate was their transfer time. Reads then stalled for 3.0 s forward and 3.7 s in reverse, because the blocks in flight share the link. With only short requests as samples, and without a factor of 2 on the link's rate, they stalled for 2.6 and 1.6 s (single runs on a busy machine). Such stalls after a start on a slow link remain.
 - **A TUN link with a large MTU has no slow start.** With BBR and the default receive window, one connection moved 35 MiB in its first second. The targets come from a proxy that only adds delay, so `scripts/measure-drive` raises the initial windows for both systems. `--slow-start` keeps the kernel's.
 
 ## Results

@@ -69,9 +69,12 @@ func (l *linkEstimator) finishRequest(sample linkSample, isDelivered bool) {
 	duration := max(time.Since(sample.startTime), time.Millisecond)
 	rate := float64(l.deliveredBytes-sample.startDeliveredBytes) / duration.Seconds()
 	l.bytesPerSecond = max(rate, l.bytesPerSecond+estimateDecay*(rate-l.bytesPerSecond))
+	if sample.size >= flow.MinScheduledSize { // Its duration is mostly transfer time on a slow link.
+		return
+	}
 	if l.roundTripTime == 0 || duration < l.roundTripTime {
 		l.roundTripTime = duration
-	} else if sample.startDeliveredBytes+sample.size == l.deliveredBytes && sample.size < flow.MinScheduledSize { // It did not queue.
+	} else if sample.startDeliveredBytes+sample.size == l.deliveredBytes { // It did not queue.
 		l.roundTripTime += time.Duration(estimateDecay * float64(duration-l.roundTripTime))
 	}
 }
@@ -90,10 +93,8 @@ func (l *linkEstimator) computeWindow(owner context.Context, readerRate float64,
 			delete(l.lastUseTimes, other)
 		}
 	}
-	if l.bytesPerSecond > 0 {
-		readerRate = min(readerRate, 2*l.bytesPerSecond)
-	}
-	window := max(minWindowSize, readerRate*(baseLeadTime+leadRoundTrips*l.roundTripTime).Seconds())
+	// The lead time is many times the duration of a request, so a window that limits the measured rate still grows.
+	window := max(minWindowSize, min(readerRate, l.bytesPerSecond)*(baseLeadTime+leadRoundTrips*l.roundTripTime).Seconds())
 	// The remainder is for the rounding of buffers and blocks.
 	return int64(min(window, float64(memorySize*5/8)/float64(len(l.lastUseTimes))))
 }
