@@ -82,6 +82,7 @@ type components struct {
 	aliases      *install.AliasTable
 	recovery     *recovery.Recoverer
 	journal      *follower.Follower
+	unloader     *listings.Unloader
 	scrubber     *scrub.Scrubber
 	local        *observer.Observer
 }
@@ -229,6 +230,9 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Selection: e.selection, Copies: e.copies, Predecessors: e.predecessors, Marks: e.marks, Commits: e.commits, Permissions: e.permissions,
 		Resolutions: e.resolutions, Restoration: e.restoration, Database: config.Database, StoreRootID: config.StoreRootID, RootID: config.RootID,
 		Listings: e.listings, IsConcurrent: config.MaxConcurrentFsyncs > 0,
+	}
+	e.unloader = &listings.Unloader{
+		Gate: e.gate, Store: e.store, Disk: e.disk, Stubs: config.Stubs, IsBusy: e.conditions.IsBusy, MaxNodeCount: config.MaxNodeCount,
 	}
 	e.scrubber = &scrub.Scrubber{
 		Trees: e.trees, Volumes: e.volumes, Database: config.Database, Filesystem: config.Filesystem, Now: config.Now, RunJob: runJob,

@@ -104,6 +104,8 @@ type Config struct {
 	InstallStaged func(staged stub.Staged, stubPath string) error
 	// ListsOnDemand leaves each directory empty on disk until it is pinned, or EnsureListed is called for it.
 	ListsOnDemand bool
+	// MaxNodeCount, if not 0, replaces listings.DefaultMaxNodeCount, so that a simulation reaches it.
+	MaxNodeCount int
 	// IsReadOnly is for BuildOfflineReport. The engine then changes neither the state nor the directory.
 	IsReadOnly bool
 	// StoreExclusions durably replaces the ExcludedPaths of the next start, when an excluded entry moves.
@@ -262,6 +264,9 @@ func (e *Engine) runComponents(ctx context.Context) (idleTime time.Duration, err
 		return 0, e.store.SaveState() // The next step sends it.
 	}
 	e.releaseIdleResources()
+	if err := e.unloader.UnloadDirectories(); err != nil {
+		return 0, err
+	}
 	if e.HasChanges() || e.session.NeedsJournalRead() && !e.state.IsRestoreCheckPending || e.queue.HasReadyNodes() && e.jobs.HasCapacity() {
 		return 0, e.store.SaveState()
 	}

@@ -107,13 +107,20 @@ func (t *Tracker) IsPartial() bool {
 
 // GetRequiredDepth returns how much of directory, which has a remote entry, must be listed before anything is planned.
 func (t *Tracker) GetRequiredDepth(directory *tree.Node) Depth {
+	depth := t.getStoredDepth(directory)
+	if depth == None && (directory.IsDeletedLocally() || len(t.Trees.ListChildren(tree.Local, directory)) > 0) {
+		return Children
+	}
+	return depth
+}
+
+// getStoredDepth returns how much of directory the selection and the packages need.
+func (t *Tracker) getStoredDepth(directory *tree.Node) Depth {
 	coverage := t.Selection.GetCoverage(directory.GetPath(tree.Remote))
 	switch {
 	case coverage == selection.Full && !t.IsOnDemand, t.isInDocument(directory):
 		return Subtree
-	case coverage == selection.Partial, directory.ID == tree.RootID, directory.IsDeletedLocally():
-		return Children
-	case directory.Local != nil && (!t.IsOnDemand || len(t.Trees.ListChildren(tree.Local, directory)) > 0):
+	case coverage == selection.Partial, directory.ID == tree.RootID, directory.Local != nil && !t.IsOnDemand:
 		return Children
 	}
 	return None
@@ -132,7 +139,7 @@ func (t *Tracker) isInDocument(directory *tree.Node) bool {
 
 // IsUsed reports whether directory, which has a remote entry, is kept listed without a request.
 func (t *Tracker) IsUsed(directory *tree.Node) bool {
-	return t.GetRequiredDepth(directory) != None || directory.IsPinned()
+	return t.getStoredDepth(directory) != None || directory.IsPinned()
 }
 
 // examineCandidates runs only between changes of the trees.
