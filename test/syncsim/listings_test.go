@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -190,4 +191,26 @@ func (d *device) listStoredRemotePaths() (remotePaths []string) {
 		remotePaths = append(remotePaths, node.GetPath(tree.Remote))
 	}
 	return remotePaths
+}
+
+func TestSelectedDirectoryKeepsItsTemporaryNameSelectedAcrossACrash(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, ben := w.devices[0], w.devices[1]
+	ben.options.OnlyPaths = []string{"job"}
+	w.startWithFiles(snapshot{"job/cut": "r1"})
+	ana.stopClient()
+	w.devices = w.devices[1:]
+	directoryID, temporaryName := w.statFile("job").FileID, names.FormatTemporaryName("job", 1)
+	w.commitDirectly(simulated, api.Operation{Op: api.OpMove, FileID: directoryID, BaseRevision: w.getSeq(), Destination: temporaryName})
+	ben.engine.ReportReconnection()
+	w.runUntilSynced()
+
+	w.commitDirectly(simulated, api.Operation{Op: api.OpMove, FileID: directoryID, BaseRevision: w.getSeq(), Destination: "final"})
+	ben.runOnceBefore("stored only paths", "", ben.crashClient)
+	ben.engine.ReportReconnection()
+	ben.runStep()
+	require.Equal(t, 1, ben.crashCount)
+	ben.startClient()
+	require.Equal(t, snapshot{"final/cut": "r1"}, w.requireConvergence())
+	require.Equal(t, []string{"job", "final"}, ben.options.OnlyPaths)
 }

@@ -244,7 +244,7 @@ func (e *Engine) runComponents(ctx context.Context) (idleTime time.Duration, err
 			return 0, err
 		}
 	}
-	e.selection.DropReplacedExclusions() // After a crash they would hide what is about to be downloaded.
+	e.selection.DropReplacedPaths() // After a crash they would hide what is about to be downloaded.
 	e.gate.PrioritizeRequests()
 	e.planActions(ctx)
 	e.storage.UpdateStorage()

@@ -149,7 +149,10 @@ func (r *Registry) RelinkConflict(node *tree.Node) error {
 	case original.Remote != nil:
 		r.LinkConflict(node, original)
 	case original.Synced == nil && r.Queue.IsTransient(original):
-		return workqueue.ErrPostponed // It is about to get its file ID.
+		// original is about to get its file ID, unless it waits for the name of an entry that was moved into node.
+		if occupant := r.Trees.FindChild(tree.Remote, original.Local.Location); occupant == nil || !occupant.IsBeneath(node) {
+			return workqueue.ErrPostponed
+		}
 	}
 	return nil
 }

@@ -89,11 +89,17 @@ func NewGate(config GateConfig) *Gate {
 	return gate
 }
 
-// IsListed reports whether the directory with identity is known to be complete. Any goroutine may call it.
+// IsListed reports whether the directory with identity is known to be complete, which counts as a use. Any goroutine may call it.
 func (g *Gate) IsListed(identity uint64) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	_, isComplete := g.useTimes[identity]
+	return g.recordUseLocked(identity)
+}
+
+func (g *Gate) recordUseLocked(identity uint64) (isComplete bool) {
+	if _, isComplete = g.useTimes[identity]; isComplete {
+		g.useTimes[identity] = g.Now()
+	}
 	return isComplete || !g.IsOnDemand
 }
 
@@ -105,11 +111,8 @@ func (g *Gate) PostRequest(directoryPath string, identity uint64, goal Goal) <-c
 	results := make(chan Result, 1)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	switch _, isComplete := g.useTimes[identity]; {
-	case !g.IsOnDemand:
-		results <- Result{}
-	case isComplete && goal != SubtreeInstalled:
-		g.useTimes[identity] = g.Now()
+	switch {
+	case g.recordUseLocked(identity) && (goal != SubtreeInstalled || !g.IsOnDemand):
 		results <- Result{}
 	case g.isStopped:
 		results <- Result{Err: ErrStopped}

@@ -34,8 +34,9 @@ type Selection struct {
 		IsCursorDurable() bool
 	}
 
-	// replacedExclusions are stored, but no longer apply; see FollowExclusions.
+	// replacedExclusions and replacedOnlyPaths are stored, but no longer apply; see FollowExclusions.
 	replacedExclusions []string
+	replacedOnlyPaths  []string
 	storeError         error
 	// pathRules has the paths of Scanner.Rules without its patterns. version counts its changes.
 	pathRules ignore.Rules
@@ -70,6 +71,7 @@ func (s *Selection) FollowExclusions(move api.Change) error {
 }
 
 // FollowOnlyPaths keeps what is selected at or beneath a moved entry selected at its new path. The old path stays selected too.
+// If that is a temporary name, it stays only until the move is durable.
 func (s *Selection) FollowOnlyPaths(move api.Change) error {
 	node := s.Trees.FindByFileID(move.FileID)
 	if node == nil || node.Remote == nil || len(s.OnlyPaths) == 0 {
@@ -90,10 +92,11 @@ func (s *Selection) FollowOnlyPaths(move api.Change) error {
 	if s.storeError != nil {
 		return s.storeError
 	}
-	if err := s.StoreOnlyPaths(onlyPaths); err != nil {
+	dropped := slices.DeleteFunc(slices.Concat(s.replacedOnlyPaths, s.OnlyPaths), func(onlyPath string) bool { return slices.Contains(onlyPaths, onlyPath) })
+	if err := s.StoreOnlyPaths(slices.Concat(onlyPaths, dropped)); err != nil {
 		return err
 	}
-	s.OnlyPaths = onlyPaths
+	s.OnlyPaths, s.replacedOnlyPaths = onlyPaths, dropped
 	s.applySelection()
 	return nil
 }
@@ -116,7 +119,7 @@ func (s *Selection) excludeUnselected(entryPath string, nextRules ignore.Rules) 
 
 // SetSelection replaces the excluded and selected paths. The caller stores them.
 func (s *Selection) SetSelection(excludedPaths, onlyPaths []string) {
-	s.ExcludedPaths, s.OnlyPaths, s.replacedExclusions = excludedPaths, onlyPaths, nil
+	s.ExcludedPaths, s.OnlyPaths, s.replacedExclusions, s.replacedOnlyPaths = excludedPaths, onlyPaths, nil, nil
 	s.applySelection()
 }
 
@@ -202,8 +205,11 @@ func (s *Selection) isTrackedLocally(remotePath string) bool {
 	return node.Local != nil
 }
 
-// DropReplacedExclusions completes FollowExclusions. A failure is retried at the next step.
-func (s *Selection) DropReplacedExclusions() {
+// DropReplacedPaths completes FollowExclusions and FollowOnlyPaths. A failure is retried at the next step.
+func (s *Selection) DropReplacedPaths() {
+	if len(s.replacedOnlyPaths) > 0 && s.Store.IsCursorDurable() && s.StoreOnlyPaths(s.OnlyPaths) == nil {
+		s.replacedOnlyPaths = nil
+	}
 	if len(s.replacedExclusions) > 0 && s.Store.IsCursorDurable() && s.StoreExclusions(s.ExcludedPaths) == nil {
 		s.replacedExclusions = nil
 	}
