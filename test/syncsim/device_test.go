@@ -53,8 +53,9 @@ type device struct {
 	minStreamedSize int64
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
-	// listsOnDemand is that of engine.Config.
+	// listsOnDemand and maxNodeCount are those of engine.Config.
 	listsOnDemand bool
+	maxNodeCount  int
 	// isPolling leaves the client without access events, as on macOS and Windows.
 	isPolling bool
 	// resolveLinks, if set before the start of the client, is engine.Config.ResolveLinks.
@@ -152,15 +153,21 @@ func (d *device) startClient() {
 			}
 			return err
 		},
-		StoreOnlyPaths: func(onlyPaths []string) error { d.options.OnlyPaths = onlyPaths; return nil },
+		StoreOnlyPaths: func(onlyPaths []string) error {
+			if d.hasCrashed.Load() {
+				return errCrashed
+			}
+			d.options.OnlyPaths = onlyPaths
+			return d.interceptOperation("stored only paths", "")
+		},
 		StoreRootID: func(rootID api.FileID) error {
 			d.rootID = rootID
 			return d.interceptOperation("stored root", "")
 		},
 		ResolveLinks: d.resolveLinks,
 		Stubs:        stubs, Budget: d.budget, InstallStaged: d.installStaged,
-		ListsOnDemand: d.listsOnDemand,
-		StartJob:      func(job func()) { d.jobs = append(d.jobs, job) },
+		ListsOnDemand: d.listsOnDemand, MaxNodeCount: d.maxNodeCount,
+		StartJob: func(job func()) { d.jobs = append(d.jobs, job) },
 	}, events)
 	require.NoError(d.world.t, err)
 }

@@ -15,10 +15,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
+// requestListing asks for "c.txt" with the goal listings.ChildInstalled.
 func (d *device) requestListing(directoryPath string, goal listings.Goal) <-chan listings.Result {
 	info, err := d.disk.Stat(directoryPath)
 	require.NoError(d.world.t, err)
-	return d.engine.RequestListing(directoryPath, info.Identity, goal)
+	return d.engine.RequestListing(listings.Request{Path: directoryPath, Identity: info.Identity, Goal: goal, ChildName: "c.txt"})
 }
 
 func (d *device) waitForListing(directoryPath string, goal listings.Goal) listings.Result {
@@ -71,7 +72,7 @@ func TestUnlistedDirectoryGivesAnErrorWhileOffline(t *testing.T) {
 	ben.restartClient()
 	require.Len(t, ben.requestListing("job", listings.Installed), 1, "a listed directory needs no step")
 	ben.openDirectories(".", "job")
-	for _, goal := range []listings.Goal{listings.Listed, listings.Installed, listings.SubtreeInstalled} {
+	for _, goal := range []listings.Goal{listings.Listed, listings.ChildInstalled, listings.Installed} {
 		require.ErrorIs(t, ben.waitForListing("other", goal).Err, errUnreachable)
 	}
 
@@ -213,4 +214,115 @@ func TestSelectedDirectoryKeepsItsTemporaryNameSelectedAcrossACrash(t *testing.T
 	ben.startClient()
 	require.Equal(t, snapshot{"final/cut": "r1"}, w.requireConvergence())
 	require.Equal(t, []string{"job", "final"}, ben.options.OnlyPaths)
+}
+
+func TestOneChildIsInstalledBeforeTheRestOfALargeDirectory(t *testing.T) {
+	files := snapshot{"frames/c.txt": "notes"}
+	for index := range 3000 {
+		files[fmt.Sprintf("frames/%c%04d", 'a'+index%2*3, index)] = "frame"
+	}
+	_, _, _, ben := startWithLazyDevice(t, files)
+	for results := ben.requestListing("frames", listings.ChildInstalled); len(results) == 0; ben.runStep() {
+		if len(ben.jobs) > 0 {
+			ben.runJob(0)
+		}
+	}
+	require.Equal(t, "notes", ben.readFile("frames/c.txt"))
+	require.Less(t, len(ben.takeSnapshot("frames")), 1000)
+}
+
+// startWithUnloadingDrive gives ben a drive that has listed files, and has room for maxNodeCount nodes.
+func startWithUnloadingDrive(t *testing.T, maxNodeCount int) (w *world, ana, ben *device) {
+	w, _ = newSimulatedWorld(t, 2)
+	ana, ben = w.devices[0], w.devices[1]
+	ana.writeFiles(snapshot{"old/day/a": "a", "old/day/b": "b", "old/c": "c", "used/d": "d", "pinned/e": "e", "edited/f": "f"})
+	ana.startClient()
+	w.runFor(10 * time.Second)
+	ben.isOnDemand, ben.listsOnDemand, ben.maxNodeCount = true, true, maxNodeCount
+	ben.startClient()
+	ben.openDirectories(".", "old", "old/day", "used", "pinned", "edited")
+	require.NoError(t, ben.engine.SetPinned("pinned", true))
+	ben.editFile("edited/f", "f2")
+	w.requireConvergence()
+	w.now = w.now.Add(time.Hour)
+	ben.openDirectories("used")
+	return w, ana, ben
+}
+
+func TestIdleDirectoriesOfStubsAreUnloadedAboveTheLimit(t *testing.T) {
+	w, ana, ben := startWithUnloadingDrive(t, 1)
+	seq := w.getSeq()
+	w.runUntilSynced()
+	expected := snapshot{"used/d": "d", "pinned/e": "e", "edited/f": "f2"}
+	for _, name := range []string{"old", "used", "pinned", "edited"} {
+		expected[name] = directoryMarker
+	}
+	require.Equal(t, expected, ben.takeSnapshot("."))
+	require.Equal(t, seq, w.getSeq(), "unloading made a commit")
+
+	ana.editFile("old/day/a", "a2")
+	w.runFor(10 * time.Second)
+	ben.openDirectories("old", "old/day")
+	ben.editFile("old/day/b", "b2")
+	require.Equal(t, "b2", w.requireConvergence()["old/day/b"])
+	require.Empty(t, w.listConflictsAndMarks())
+}
+
+func TestNothingIsUnloadedBelowTheLimit(t *testing.T) {
+	w, _, _ := startWithUnloadingDrive(t, 11)
+	w.requireConvergence()
+}
+
+func TestSaveOfABufferFromBeforeTheUnloadingIsAnnounced(t *testing.T) {
+	w, ana, ben := startWithUnloadingDrive(t, 1)
+	ben.loadFile("used/d")
+	w.runUntilSynced()
+	w.now = w.now.Add(time.Hour)
+	w.runFor(time.Second)
+	require.Empty(t, ben.readFile("used/d"))
+	ana.editFile("used/d", "edit by ana")
+	w.runFor(10 * time.Second)
+	ben.openDirectories("used", "old", "old/day", "edited")
+	ben.writeFile("used/d", "edit by ben")
+	w.runUntilSynced()
+	w.requireAnnouncedSave("edit by ana", "edit by ben")
+}
+
+func TestCrashDuringTheUnloadingDeletesNothing(t *testing.T) {
+	for crashIndex, hasCrashed := 0, true; hasCrashed; crashIndex++ {
+		w, _, ben := startWithUnloadingDrive(t, 1)
+		seq, operationCount := w.getSeq(), 0
+		ben.intercept = func(string, string) error {
+			if operationCount++; operationCount == crashIndex+1 {
+				ben.crashClient()
+			}
+			return nil
+		}
+		w.runFor(4 * roundDuration)
+		if ben.intercept, hasCrashed = nil, ben.crashCount > 0; hasCrashed {
+			ben.stopClient()
+			ben.cutPower(crashIndex % 3)
+			ben.startClient()
+		}
+		w.runUntilSynced()
+		ben.openDirectories("old", "old/day")
+		w.requireConvergence()
+		require.Equal(t, seq, w.getSeq(), "a crash before operation %d caused a commit", crashIndex)
+	}
+}
+
+func TestDirectoryThatIsNoLongerSelectedIsUnloaded(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	_, ben := w.startWithFiles(snapshot{"job/cut": "cut", "archive/2026/old": "old"})
+	ben.stopClient()
+	ben.removeEntry("archive")
+	ben.options.OnlyPaths, ben.maxNodeCount = []string{"job"}, 1
+	ben.startClient()
+	w.runUntilSynced()
+	w.runFor(2 * time.Minute)
+	ben.stopClient()
+	require.ElementsMatch(t, []string{"archive", "job", "job/cut"}, ben.listStoredRemotePaths())
+	ben.options.OnlyPaths = nil
+	ben.startClient()
+	require.Len(t, w.requireConvergence(), 2)
 }

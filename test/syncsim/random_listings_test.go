@@ -25,19 +25,21 @@ func (r *randomRun) startLazyRun() {
 	r.devices[0].startClient()
 	r.runFor(20 * roundDuration)
 	for _, current := range r.devices[1:] {
-		current.listsOnDemand = true
+		current.listsOnDemand, current.maxNodeCount = true, pickElement(r, []int{0, 1, 1})
 	}
 	browseRate := pickElement(r, []float64{0.1, 0.3, 0.9})
 	r.userOperation = func(current *device) {
 		if r.runUserOperation(current); r.drawChance(browseRate) {
 			r.browseDirectory(pickElement(r, r.devices))
+		} else if r.drawChance(0.05) {
+			r.now = r.now.Add(11 * time.Minute) // Directories become idle, and are unloaded.
 		}
 	}
 }
 
 func (r *randomRun) browseDirectory(current *device) {
 	directoryPath := pickElement(r, current.listDirectoryPaths())
-	if goal := pickElement(r, []listings.Goal{listings.Listed, listings.Installed, listings.Installed}); current.engine != nil {
+	if goal := pickElement(r, []listings.Goal{listings.Listed, listings.ChildInstalled, listings.Installed}); current.engine != nil {
 		current.traceEvent("USER list %q", directoryPath)
 		current.requestListing(directoryPath, goal)
 	}
@@ -92,7 +94,7 @@ func TestRandomOperationsInLazilyListedDirectoriesLoseNoContent(t *testing.T) {
 			r.requireListedDirectories(current, r.readServer())
 		}
 		r.listEverything()
-		r.requireRetainedContents(r.requireConvergence())
+		r.requireRetainedContents(r.decideLostDeletions(false)) // A swap and a deletion during a stop look like a restored backup.
 	})
 }
 
@@ -120,7 +122,11 @@ func TestRandomOperationsReachTheListedDirectoriesOfReaders(t *testing.T) {
 				}
 			}
 			r.requireListedDirectories(reader, expected)
-			require.NoError(r.t, reader.waitForListing(".", listings.SubtreeInstalled).Err)
+			for _, entryPath := range slices.Sorted(maps.Keys(expected)) {
+				if expected[entryPath] == directoryMarker {
+					reader.openDirectories(entryPath)
+				}
+			}
 			require.Equal(r.t, expected, reader.takeSnapshot("."))
 		}
 		r.requireCommitsOnlyFrom(r.devices[0])
@@ -158,7 +164,7 @@ func TestRandomOperationsWithSelectedPathsLoseNoContent(t *testing.T) {
 		r.runFor(20 * time.Second)
 		r.listEverything()
 		r.removeRestrictions()
-		r.requireRetainedContents(r.requireConvergence())
+		r.requireRetainedContents(r.decideLostDeletions(false)) // A swap and a deletion during a stop look like a restored backup.
 	})
 }
 

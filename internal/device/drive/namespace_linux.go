@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 )
 
 // idleTimeout is how long a synced engine runs after the last use of its namespace.
@@ -103,12 +104,12 @@ func (n *namespace) RecordNewDirectory(identity uint64) {
 	n.lastEngine.Load().RecordNewDirectory(identity)
 }
 
-func (n *namespace) ListDirectory(ctx context.Context, path string, identity uint64) error {
+func (n *namespace) WaitForListing(ctx context.Context, request listings.Request) ([]listings.Entry, error) {
 	running, release, err := n.handle.Acquire(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer release()
 	n.lastEngine.Store(running)
-	return running.EnsureListed(ctx, path, identity)
+	return running.WaitForListing(ctx, request)
 }

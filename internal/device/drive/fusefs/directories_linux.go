@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 )
 
 // directoryHandle is an open directory. The kernel serializes its requests.
@@ -17,22 +18,25 @@ type directoryHandle struct {
 	node *node
 	// entries is the listing, which a read at offset 0 renews. The offset of an entry is its index.
 	entries []fuse.DirEntry
+	// pendingEntries were not on disk when the directory was opened. The first read takes them.
+	pendingEntries []listings.Entry
 }
 
 // OpenDir implements fuse.RawFileSystem. It lists the directory, so that programs report an error that readdir would hide.
 func (f *Filesystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	request, directory := f.startRequest(interrupt, &in.InHeader), f.table.getNode(in.NodeId)
+	opened := &directoryHandle{node: directory}
 	if volume := directory.volume; volume != nil {
 		err := volume.activate(request)
 		if err == nil {
-			err = volume.listDirectory(request, directory)
+			opened.pendingEntries, err = volume.listDirectory(request, directory, listings.Request{Goal: listings.Listed})
 		}
 		if err != nil {
 			return f.finishRequest(request, err)
 		}
 	}
 	out.Fh = f.lastDirectoryHandleID.Add(1)
-	f.directoryHandles.Store(out.Fh, &directoryHandle{node: directory})
+	f.directoryHandles.Store(out.Fh, opened)
 	return f.finishRequest(request, nil)
 }
 
@@ -45,7 +49,7 @@ func (f *Filesystem) getRemainingEntries(interrupt <-chan struct{}, in *fuse.Rea
 	opened := value.(*directoryHandle)
 	if in.Offset == 0 || opened.entries == nil {
 		request := f.startRequest(interrupt, &in.InHeader)
-		entries, err := f.listEntries(request, opened.node)
+		entries, err := f.listEntries(request, opened)
 		if status := f.finishRequest(request, err); !status.Ok() {
 			return nil, nil, status
 		}
@@ -54,7 +58,8 @@ func (f *Filesystem) getRemainingEntries(interrupt <-chan struct{}, in *fuse.Rea
 	return opened.node, opened.entries[min(in.Offset, uint64(len(opened.entries))):], fuse.OK
 }
 
-func (f *Filesystem) listEntries(request *requestContext, directory *node) ([]fuse.DirEntry, error) {
+func (f *Filesystem) listEntries(request *requestContext, opened *directoryHandle) ([]fuse.DirEntry, error) {
+	directory := opened.node
 	entries := []fuse.DirEntry{{Name: ".", Mode: unix.S_IFDIR, Ino: directory.inodeNumber}, {Name: "..", Mode: unix.S_IFDIR}}
 	if directory.volume == nil {
 		volumes := f.catalog.ListVolumes(request)
@@ -63,10 +68,9 @@ func (f *Filesystem) listEntries(request *requestContext, directory *node) ([]fu
 		}
 		return entries, nil
 	}
-	infos, err := directory.volume.readDirectory(request, directory)
-	slices.SortFunc(infos, func(left, right localfs.Info) int { return strings.Compare(left.Name, right.Name) })
+	infos, err := directory.volume.readDirectory(request, opened)
 	for _, info := range infos {
-		entry := fuse.DirEntry{Name: info.Name, Mode: fileTypes[info.Kind], Ino: info.Identity}
+		entry := fuse.DirEntry{Name: info.Name, Mode: fileTypes[info.Kind], Ino: directory.volume.stubs.MapIdentity(info.Identity)}
 		if child := f.table.findNode(directory, info.Name); child != nil {
 			entry.Ino = child.inodeNumber
 		}
@@ -77,19 +81,29 @@ func (f *Filesystem) listEntries(request *requestContext, directory *node) ([]fu
 	return entries, err
 }
 
-func (v *Volume) readDirectory(request *requestContext, directory *node) ([]localfs.Info, error) {
-	if err := v.activate(request); err != nil {
-		return nil, err
-	} else if err := v.listDirectory(request, directory); err != nil {
+// readDirectory returns the name, kind and physical identity of each entry, by name. One whose stub is not yet written has no identity.
+func (v *Volume) readDirectory(request *requestContext, opened *directoryHandle) (infos []localfs.Info, err error) {
+	pendingEntries := opened.pendingEntries
+	if opened.pendingEntries, err = nil, v.activate(request); err == nil && pendingEntries == nil {
+		pendingEntries, err = v.listDirectory(request, opened.node, listings.Request{Goal: listings.Listed})
+	}
+	if err != nil {
 		return nil, err
 	}
 	v.pathLock.RLock()
 	defer v.pathLock.RUnlock()
-	path, _, err := v.filesystem.table.getPath(directory)
+	path, identity, err := v.filesystem.table.getPath(opened.node)
 	if err != nil {
 		return nil, err
+	} else if v.store.IsListed(identity) {
+		pendingEntries = nil
 	}
-	return v.stubs.ReadDirectory(path)
+	infos, err = v.stubs.Filesystem.ReadDirectory(path) // The decorator would read each stub.
+	for _, pending := range pendingEntries {
+		infos = append(infos, localfs.Info{Name: pending.Name, Kind: pending.Kind})
+	}
+	slices.SortStableFunc(infos, func(left, right localfs.Info) int { return strings.Compare(left.Name, right.Name) })
+	return slices.CompactFunc(infos, func(left, right localfs.Info) bool { return left.Name == right.Name }), err
 }
 
 // ReadDir implements fuse.RawFileSystem.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 )
 
 // volumeEntryTimeout is short, because no invalidation follows a change of the catalog.
@@ -35,7 +36,7 @@ func (v *Volume) lookUpEntry(request *requestContext, at location, out *fuse.Ent
 	} else if err := v.activate(request); err != nil {
 		return err
 	}
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		v.pathLock.RLock()
 		parentPath, identity, err := v.filesystem.table.getPath(at.parent)
 		isListed := err == nil && v.store.IsListed(identity)
@@ -43,9 +44,9 @@ func (v *Volume) lookUpEntry(request *requestContext, at location, out *fuse.Ent
 			_, err = v.attachEntryLocked(at, localfs.JoinPath(parentPath, at.name), out)
 		}
 		v.pathLock.RUnlock()
-		if isListed || !errors.Is(err, syscall.ENOENT) {
+		if isListed || hasWaited || !errors.Is(err, syscall.ENOENT) {
 			return err
-		} else if err := v.listDirectory(request, at.parent); err != nil {
+		} else if _, err := v.listDirectory(request, at.parent, listings.Request{Goal: listings.ChildInstalled, ChildName: at.name}); err != nil {
 			return err
 		}
 	}
@@ -203,7 +204,8 @@ func (v *Volume) prepareRemoval(request *requestContext, at location) error {
 		return err
 	}
 	if child := v.filesystem.table.findNode(at.parent, at.name); child != nil && child.kind == localfs.KindDirectory {
-		return v.listDirectory(request, child)
+		_, err := v.listDirectory(request, child, listings.Request{Goal: listings.Installed})
+		return err
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/stub"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 )
 
 // Store is the backing directory of a namespace, with its engine. Its methods are safe for concurrent use.
@@ -23,9 +24,10 @@ type Store interface {
 	// Acquire starts the engine, and keeps it running until release is called. Its first result is the same in all calls.
 	// The methods below are called only after it has succeeded.
 	Acquire(ctx context.Context) (stubs *stub.Filesystem, release func(), err error)
-	// IsListed reports whether all entries of the directory with identity are on disk. ListDirectory waits until they are.
+	// IsListed reports whether all entries of the directory with identity are on disk.
 	IsListed(identity uint64) bool
-	ListDirectory(ctx context.Context, path string, identity uint64) error
+	// WaitForListing is that of engine.Engine.
+	WaitForListing(ctx context.Context, request listings.Request) (pendingEntries []listings.Entry, err error)
 	// RecordNewDirectory makes a directory that a process has created count as listed.
 	RecordNewDirectory(identity uint64)
 }
@@ -124,20 +126,19 @@ func (v *Volume) statNodeLocked(target *node) (string, localfs.Info, error) {
 	return path, info, err
 }
 
-// listDirectory returns once all entries of directory are on disk.
-func (v *Volume) listDirectory(request *requestContext, directory *node) error {
+// listDirectory returns once directory has reached the goal of listing, whose path and identity it fills in.
+func (v *Volume) listDirectory(request *requestContext, directory *node, listing listings.Request) (pendingEntries []listings.Entry, err error) {
 	for {
-		path, identity, err := v.filesystem.table.getPath(directory)
-		if err != nil || v.store.IsListed(identity) {
-			return err
+		if listing.Path, listing.Identity, err = v.filesystem.table.getPath(directory); err != nil || v.store.IsListed(listing.Identity) {
+			return nil, err
 		} else if request.isFromIndexer() {
-			return syscall.EACCES
+			return nil, syscall.EACCES
 		}
 		v.FlushScans() // The engine may not know the directory by this path yet.
-		if err := v.store.ListDirectory(request, path, identity); err != nil {
-			if currentPath, _, _ := v.filesystem.table.getPath(directory); currentPath == path {
-				return remoteError{err}
-			}
+		if pendingEntries, err = v.store.WaitForListing(request, listing); err == nil {
+			return pendingEntries, nil
+		} else if currentPath, _, _ := v.filesystem.table.getPath(directory); currentPath == listing.Path {
+			return nil, remoteError{err}
 		}
 	}
 }

@@ -102,7 +102,7 @@ type Config struct {
 	Budget *stub.Budget
 	// InstallStaged, if set, calls Stubs.InstallStaged and moves the open descriptors of that stub to the content. Without it, only closed stubs are hydrated.
 	InstallStaged func(staged stub.Staged, stubPath string) error
-	// ListsOnDemand leaves each directory empty on disk until it is pinned, or EnsureListed is called for it.
+	// ListsOnDemand leaves each directory empty on disk until it is pinned, or WaitForListing is called for it.
 	ListsOnDemand bool
 	// MaxNodeCount, if not 0, replaces listings.DefaultMaxNodeCount, so that a simulation reaches it.
 	MaxNodeCount int

@@ -1,7 +1,6 @@
 package listings
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +13,9 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
+// siblingWindow is the number of children, from one that a caller waits for on, that are installed before other work.
+const siblingWindow = 256
+
 // ErrStopped is the result of the requests to an engine that has stopped.
 var ErrStopped = errors.New("the sync engine has stopped")
 
@@ -21,20 +23,27 @@ var ErrStopped = errors.New("the sync engine has stopped")
 type Entry struct {
 	Name string
 	Kind localfs.Kind
-	tree.Content
 }
 
 // Goal is the state of a directory for which a request waits.
 type Goal uint8
 
 const (
-	// Listed means that the children are known.
+	// Listed means that the children are known. Those that the result does not have are on disk from then on.
 	Listed Goal = iota
-	// Installed means that they are on disk.
+	// ChildInstalled means that the child Request.ChildName is on disk, or is known not to exist.
+	ChildInstalled
+	// Installed means that all children are on disk.
 	Installed
-	// SubtreeInstalled means that all descendants are on disk.
-	SubtreeInstalled
 )
+
+// Request names a local directory by its path, relative to the root, and its localfs.Info.Identity.
+type Request struct {
+	Path      string
+	Identity  uint64
+	Goal      Goal
+	ChildName string
+}
 
 // Result answers a request. Only one with the goal Listed has PendingEntries.
 type Result struct {
@@ -43,9 +52,7 @@ type Result struct {
 }
 
 type request struct {
-	path     string
-	identity uint64
-	goal     Goal
+	Request
 	// results has room for the one result.
 	results chan Result
 	// isPrioritized means that the children of the directory have been put on top of the queue.
@@ -103,34 +110,24 @@ func (g *Gate) recordUseLocked(identity uint64) (isComplete bool) {
 	return isComplete || !g.IsOnDemand
 }
 
-// PostRequest returns the channel that receives the result for the directory with identity at directoryPath. Any goroutine may call it.
-func (g *Gate) PostRequest(directoryPath string, identity uint64, goal Goal) <-chan Result {
-	if directoryPath == "." {
-		identity = g.rootIdentity
+// PostRequest returns the channel that receives the result of posted. Any goroutine may call it.
+func (g *Gate) PostRequest(posted Request) <-chan Result {
+	if posted.Path == "." {
+		posted.Identity = g.rootIdentity
 	}
 	results := make(chan Result, 1)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
-	case g.recordUseLocked(identity) && (goal != SubtreeInstalled || !g.IsOnDemand):
+	case g.recordUseLocked(posted.Identity):
 		results <- Result{}
 	case g.isStopped:
 		results <- Result{Err: ErrStopped}
 	default:
-		g.Inbox.RequestScan(directoryPath, false)
-		g.posted = append(g.posted, &request{path: directoryPath, identity: identity, goal: goal, results: results})
+		g.Inbox.RequestScan(posted.Path, false)
+		g.posted = append(g.posted, &request{Request: posted, results: results})
 	}
 	return results
-}
-
-// WaitForResult returns the result of PostRequest, or the error of ctx.
-func WaitForResult(ctx context.Context, results <-chan Result) ([]Entry, error) {
-	select {
-	case result := <-results:
-		return result.PendingEntries, result.Err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
 }
 
 // RecordNewDirectory takes a directory that an application has just created. Any goroutine may call it.
@@ -169,8 +166,8 @@ func (g *Gate) AcceptRequests() {
 
 // findDirectory returns nil if the local tree lacks the directory of current.
 func (g *Gate) findDirectory(current *request) *tree.Node {
-	node := g.Trees.FindByPath(tree.Local, current.path)
-	if node == nil || node.ID != tree.RootID && (!node.IsDirectory() || node.Fingerprint.Identity != current.identity) {
+	node := g.Trees.FindByPath(tree.Local, current.Path)
+	if node == nil || node.ID != tree.RootID && (!node.IsDirectory() || node.Fingerprint.Identity != current.Identity) {
 		return nil
 	}
 	return node
@@ -180,38 +177,48 @@ func (g *Gate) findDirectory(current *request) *tree.Node {
 func (g *Gate) DemandListings() {
 	clear(g.demanded)
 	for _, current := range g.accepted {
-		switch directory := g.findDirectory(current); {
-		case directory == nil:
-		case current.goal == SubtreeInstalled:
-			for _, node := range g.Trees.ListSubtree(tree.Local, directory) {
-				if node.HasFlag(tree.Unlisted) {
-					g.demanded[node] = Subtree
-				}
-			}
-		case directory.HasFlag(tree.Unlisted) && g.demanded[directory] == None:
-			g.demanded[directory] = Children
+		if directory := g.findDirectory(current); directory != nil && directory.HasFlag(tree.Unlisted) && !g.demanded.Contains(directory) {
+			g.demanded[directory] = struct{}{}
 			g.recordMiss(directory)
 		}
 	}
 }
 
-// PrioritizeRequests precedes a planning pass. It answers those who wait for a listing, and puts the children that others wait for on top of the queue.
+// findListedDirectory returns nil unless the directory of current has a remote entry with all its children.
+func (g *Gate) findListedDirectory(current *request) *tree.Node {
+	if directory := g.findDirectory(current); directory != nil && directory.Remote != nil && !directory.HasFlag(tree.Unlisted) && g.State.HasRemoteTree {
+		return directory
+	}
+	return nil
+}
+
+// PrioritizeRequests precedes a planning pass. It puts the children that callers wait for on top of the queue, and answers those who wait for a listing.
 func (g *Gate) PrioritizeRequests() {
 	g.accepted = slices.DeleteFunc(g.accepted, func(current *request) bool {
-		directory := g.findDirectory(current)
-		if directory == nil || directory.Remote == nil || directory.HasFlag(tree.Unlisted) || current.isPrioritized {
+		directory := g.findListedDirectory(current)
+		if directory == nil || current.isPrioritized {
+			return false
+		}
+		missing := g.listAwaitedChildren(current, directory)
+		if current.Goal == ChildInstalled && len(missing) > 0 { // Node IDs follow the order of a listing, as the next lookups probably will.
+			for offset := tree.NodeID(1); offset < siblingWindow; offset++ {
+				if node := g.Trees.FindByID(missing[0].ID + offset); node != nil && node.Remote != nil && node.Remote.Parent == directory && g.isMissing(node) {
+					missing = append(missing, node)
+				}
+			}
+		}
+		for _, child := range slices.Backward(missing) {
+			g.Queue.PushNode(child)
+		}
+		if current.isPrioritized = true; current.Goal != Listed {
 			return false
 		}
 		var result Result
-		for _, child := range slices.Backward(g.listMissingChildren(directory)) {
-			if g.Queue.PushNode(child); current.goal == Listed {
-				result.PendingEntries = append(result.PendingEntries, Entry{child.Remote.Name, child.Kind, child.Remote.Content})
-			}
+		for _, child := range missing {
+			result.PendingEntries = append(result.PendingEntries, Entry{child.Remote.Name, child.Kind})
 		}
-		if current.isPrioritized = true; current.goal == Listed {
-			current.results <- result
-		}
-		return current.goal == Listed
+		current.results <- result
+		return true
 	})
 }
 
@@ -220,8 +227,14 @@ func (g *Gate) isMissing(node *tree.Node) bool {
 	return node.Local == nil && node.Synced == nil && !g.Trees.IsOccupied(tree.Local, node.Remote.Location) && !g.Selection.IsExcluded(node)
 }
 
-func (g *Gate) listMissingChildren(directory *tree.Node) []*tree.Node {
-	return slices.DeleteFunc(g.Trees.ListChildren(tree.Remote, directory), func(child *tree.Node) bool { return !g.isMissing(child) })
+// listAwaitedChildren returns the missing children of directory that current is about.
+func (g *Gate) listAwaitedChildren(current *request, directory *tree.Node) (children []*tree.Node) {
+	if current.Goal != ChildInstalled {
+		children = g.Trees.ListChildren(tree.Remote, directory)
+	} else if child := g.Trees.FindChild(tree.Remote, tree.Location{Parent: directory, Name: current.ChildName}); child != nil {
+		children = append(children, child)
+	}
+	return slices.DeleteFunc(children, func(child *tree.Node) bool { return !g.isMissing(child) })
 }
 
 func (g *Gate) hasMissingChild(directory *tree.Node) bool {
@@ -276,7 +289,7 @@ func (g *Gate) AnswerRequests(obstacle error) {
 			err = obstacle
 		}
 		if err != nil {
-			current.results <- Result{Err: fmt.Errorf("list %q: %w", current.path, err)}
+			current.results <- Result{Err: fmt.Errorf("list %q: %w", current.Path, err)}
 		} else if isDone {
 			current.results <- Result{}
 		}
@@ -285,41 +298,32 @@ func (g *Gate) AnswerRequests(obstacle error) {
 }
 
 func (g *Gate) checkRequest(current *request) (isDone bool, err error) {
-	root := g.findDirectory(current)
-	if root == nil {
-		info, err := g.Filesystem.Stat(current.path)
+	directory := g.findDirectory(current)
+	if directory == nil {
+		info, err := g.Filesystem.Stat(current.Path)
 		switch {
 		case err != nil:
 			return false, err
-		case info.Identity != current.identity || info.Kind != localfs.KindDirectory:
+		case info.Identity != current.Identity || info.Kind != localfs.KindDirectory:
 			return false, localfs.ErrChanged
-		case g.Scanner.IsOmitted(current.path, info): // The server has no part in it.
-			g.RecordNewDirectory(current.identity)
+		case g.Scanner.IsOmitted(current.Path, info): // The server has no part in it.
+			g.RecordNewDirectory(current.Identity)
 			return true, nil
 		}
-		g.Inbox.RequestScan(current.path, false)
+		g.Inbox.RequestScan(current.Path, false)
 		return false, nil
 	}
-	directories := []*tree.Node{root}
-	if current.goal == SubtreeInstalled {
-		directories = slices.DeleteFunc(g.Trees.ListSubtree(tree.Local, root), func(node *tree.Node) bool { return !node.IsDirectory() })
+	if _, isPublished := g.identities[directory]; isPublished {
+		return true, nil
 	}
-	isDone = true
-	for _, directory := range directories {
-		if _, isPublished := g.identities[directory]; isPublished {
-			continue
-		}
-		isDone = false
-		if directory.HasFlag(tree.Unlisted) {
-			g.demanded[directory] = max(g.demanded[directory], Children) // The next step follows at once.
-		}
-		for _, child := range g.listMissingChildren(directory) {
-			if g.Queue.IsBlocked(child) {
-				return false, fmt.Errorf("%q cannot be created: %s", child.Remote.Name, g.Queue.GetReason(child))
-			}
-		}
+	if directory.HasFlag(tree.Unlisted) {
+		g.demanded[directory] = struct{}{} // The next step follows at once.
 	}
-	return isDone, nil
+	missing := g.listAwaitedChildren(current, directory)
+	if index := slices.IndexFunc(missing, g.Queue.IsBlocked); index >= 0 {
+		return false, fmt.Errorf("%q cannot be created: %s", missing[index].Remote.Name, g.Queue.GetReason(missing[index]))
+	}
+	return current.Goal == ChildInstalled && len(missing) == 0 && g.findListedDirectory(current) != nil, nil
 }
 
 // Stop fails the requests that wait, and the later ones that would.

@@ -9,7 +9,7 @@ import (
 )
 
 // A recursive walk would take one round trip per directory. Opening a path misses only directories that contain each other,
-// so repeated misses beside each other show a walk. Each doubles the number of entries that are listed ahead of it.
+// so repeated misses beside each other show a walk. Each quadruples the number of entries that are listed ahead of it.
 const (
 	// walkTimeout is the longest time between two misses of one walk.
 	walkTimeout = 3 * time.Second
@@ -51,7 +51,7 @@ func (t *Tracker) recordMiss(directory *tree.Node) {
 		return
 	}
 	if p.walkLength++; p.walkLength >= minWalkLength {
-		p.root, p.budget = root, min(maxPrefetchBudget, minPrefetchBudget<<min(p.walkLength-minWalkLength, 16))
+		p.root, p.budget = root, min(maxPrefetchBudget, minPrefetchBudget<<min(2*(p.walkLength-minWalkLength), 16))
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 //  1. The remote tree has every child of a directory that lacks the flag tree.Unlisted. It may have some children of one that has it.
 //  2. No action is planned while an unlisted directory is required: one that is selected, deleted here, part of a package, or has a local child.
-//  3. A caller of EnsureListed gets nil only if the directory is listed and its children have been installed. Otherwise it waits or gets an error.
+//  3. A Request succeeds only if its directory is listed. Otherwise it waits or gets an error, so an unlisted directory never looks empty.
 package listings
 
 import (
@@ -58,8 +58,8 @@ type Tracker struct {
 	unlisted map[*tree.Node]Depth
 	// candidates may have become required or pinned. required and pinned are the results of examining them.
 	candidates, required, pinned tree.Set
-	// demanded holds the depth for which callers wait.
-	demanded map[*tree.Node]Depth
+	// demanded holds the directories for which callers wait.
+	demanded tree.Set
 	// isSweepDue makes every unlisted directory a candidate. So does a change of selectionVersion or isRootPinned.
 	isSweepDue, isRootPinned bool
 	selectionVersion         int
@@ -69,7 +69,7 @@ type Tracker struct {
 // NewTracker returns a Tracker that tracks no node yet.
 func NewTracker(config Config) *Tracker {
 	return &Tracker{
-		Config: config, unlisted: map[*tree.Node]Depth{}, candidates: tree.Set{}, required: tree.Set{}, pinned: tree.Set{}, demanded: map[*tree.Node]Depth{},
+		Config: config, unlisted: map[*tree.Node]Depth{}, candidates: tree.Set{}, required: tree.Set{}, pinned: tree.Set{}, demanded: tree.Set{},
 	}
 }
 
@@ -190,7 +190,7 @@ func (t *Tracker) TakeQueries(hasBackgroundQueries bool) (queries []Query) {
 	for _, directory := range tree.ListSortedNodes(t.demanded) {
 		if len(queries) < maxBatchLength {
 			if directory.HasFlag(tree.Unlisted) {
-				addQuery(Query{Directory: directory, Depth: max(t.demanded[directory], t.GetRequiredDepth(directory))})
+				addQuery(Query{Directory: directory, Depth: max(Children, t.GetRequiredDepth(directory))})
 			}
 			delete(t.demanded, directory)
 		}

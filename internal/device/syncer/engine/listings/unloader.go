@@ -44,8 +44,6 @@ type Unloader struct {
 	// victims is the rest of the last search's result.
 	victims    []*tree.Node
 	searchTime time.Time
-	// searchKey is the selection's version and the size of the trees at the last search.
-	searchKey [2]int
 }
 
 // UnloadDirectories follows a planning pass. It returns an error if the state cannot be saved.
@@ -84,11 +82,10 @@ func (u *Unloader) UnloadDirectories() error {
 }
 
 func (u *Unloader) findVictims() {
-	key, isRecent := [2]int{u.Selection.GetVersion(), u.Trees.Len()}, u.Now().Sub(u.searchTime).Abs() < searchInterval
-	if len(u.victims) > 0 || isRecent || !u.IsOnDemand && key == u.searchKey && !u.searchTime.IsZero() {
+	if len(u.victims) > 0 || u.Now().Sub(u.searchTime).Abs() < searchInterval {
 		return
 	}
-	u.searchTime, u.searchKey = u.Now(), key
+	u.searchTime = u.Now()
 	for node := range u.Trees.All() {
 		if node.IsDirectory() && u.isUnloadable(node) {
 			u.victims = append(u.victims, node)
