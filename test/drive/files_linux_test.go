@@ -31,6 +31,7 @@ var fileScenarios = map[string]scenario{
 	"LocksSpanHydration":          testLocksSpanHydration,
 	"AttributesAndSymlinks":       testAttributesAndSymlinks,
 	"UnlistedDirectories":         testUnlistedDirectories,
+	"LargeDirectories":            testLargeDirectories,
 	"MoveBetweenNamespaces":       testMoveBetweenNamespaces,
 	"WorkingDirectoryIsMoved":     testWorkingDirectoryIsMoved,
 }

@@ -94,7 +94,7 @@ func TestRandomOperationsInLazilyListedDirectoriesLoseNoContent(t *testing.T) {
 			r.requireListedDirectories(current, r.readServer())
 		}
 		r.listEverything()
-		r.requireRetainedContents(r.decideLostDeletions(false)) // A swap and a deletion during a stop look like a restored backup.
+		r.requireRetainedContents(r.decideLostDeletions(true)) // A swap and a deletion during a stop look like a restored backup.
 	})
 }
 
@@ -164,7 +164,7 @@ func TestRandomOperationsWithSelectedPathsLoseNoContent(t *testing.T) {
 		r.runFor(20 * time.Second)
 		r.listEverything()
 		r.removeRestrictions()
-		r.requireRetainedContents(r.decideLostDeletions(false)) // A swap and a deletion during a stop look like a restored backup.
+		r.requireRetainedContents(r.decideLostDeletions(true)) // A swap and a deletion during a stop look like a restored backup.
 	})
 }
 
