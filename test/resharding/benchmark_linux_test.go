@@ -35,7 +35,7 @@ var (
 
 const (
 	namespaceCount   = 400
-	writerCount      = 1500
+	writerCount      = 3000
 	measuredDuration = 10 * time.Second
 )
 

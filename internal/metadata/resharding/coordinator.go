@@ -2,7 +2,7 @@
 // pending split of the cluster map to its end, and the Balancer starts splits and moves groups by load.
 //
 // Both keep all durable state in the map and in the shards, and every step is idempotent, so any leader can
-// continue. The parent's leader performs the split itself; see docs/contributors/shard-splits.md.
+// continue. The parent's leader performs the split itself; see docs/contributors/shard-routing.md.
 package resharding
 
 import (

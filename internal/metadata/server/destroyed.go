@@ -75,7 +75,7 @@ func (s *server) sendDeclarations(ctx context.Context, survey *clusterstatus.Sur
 // listBlockedGroups returns the leaderless groups that the removal of nodeID needs or concerns.
 // awaitedIDs are the nodes that those groups wait for, unless a replica is copying a log or a snapshot.
 func listBlockedGroups(survey *clusterstatus.Survey, nodeID string) (groupIDs []uint32, awaitedIDs []string) {
-	for _, groupID := range listGroupIDs(survey) {
+	for _, groupID := range survey.ListGroupsToRecover() {
 		if _, leader := survey.FindLeader(groupID); leader != nil {
 			continue
 		}

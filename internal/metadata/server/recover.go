@@ -97,7 +97,7 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	}
 	result := &controlpb.ForceRecoverResult{HistoryId: survey.Map.HistoryID, Groups: groupIDs}
 	if len(groupIDs) == 0 && !request.Force {
-		if err := s.waitUntilServing(ctx, listGroupIDs(survey)...); err != nil { // an earlier recovery may be incomplete
+		if err := s.waitUntilServing(ctx, survey.ListGroupsToRecover()...); err != nil { // an earlier recovery may be incomplete
 			return nil, err
 		}
 		if !hasRevertedHistory(s.runSurvey(ctx), witnesses.Counters) {
@@ -144,14 +144,7 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	if err := recoveries.Wait(); err != nil {
 		return nil, err
 	}
-	return result, s.waitUntilServing(ctx, listGroupIDs(survey)...)
-}
-
-func listGroupIDs(survey *clusterstatus.Survey) (groupIDs []uint32) {
-	for groupID := range survey.CountGroups() {
-		groupIDs = append(groupIDs, groupID)
-	}
-	return groupIDs
+	return result, s.waitUntilServing(ctx, survey.ListGroupsToRecover()...)
 }
 
 func hasAnswered(survey *clusterstatus.Survey, nodeID string) bool {
@@ -220,7 +213,7 @@ func (s *forcedRecovery) findStoppedGroups(ctx context.Context) (*clusterstatus.
 			return nil, nil, rpc.Errorf(rpc.FailedPrecondition, "no reachable node has a replica; start one or restore a backup")
 		}
 		var groupIDs []uint32
-		for groupID := range survey.CountGroups() {
+		for _, groupID := range survey.ListGroupsToRecover() {
 			switch stopped := isStopped(survey, groupID); {
 			case stopped && !hadQuorum[groupID]:
 				groupIDs = append(groupIDs, groupID)
@@ -228,7 +221,7 @@ func (s *forcedRecovery) findStoppedGroups(ctx context.Context) (*clusterstatus.
 				hadQuorum[groupID] = true
 			}
 		}
-		if len(hadQuorum) == int(survey.CountGroups()) || time.Now().After(deadline) {
+		if len(hadQuorum) == len(survey.ListGroupsToRecover()) || time.Now().After(deadline) {
 			return survey, groupIDs, nil
 		}
 		time.Sleep(surveyInterval)

@@ -28,7 +28,7 @@ func (s *server) newBalancerStatsSource(isExporting func() bool) func(*control.N
 func (s *server) runResharding(ctx context.Context, relay audit.Relay) {
 	coordinator := &resharding.Coordinator{
 		Control: s.controlClient, Shards: relay.Shards, FlushOutbox: relay.FlushOutbox, IsLeader: s.isControlLeader, Logger: s.runtime.Logger,
-		CountGroups: func(ctx context.Context) int { return int(s.controlClient.RunSurvey(ctx).CountGroups()) },
+		CountGroups: func(ctx context.Context) int { return s.controlClient.RunSurvey(ctx).CountGroupsInLineage() },
 	}
 	rpc.HandleUnary(s.runtime.Server, control.MethodIsolateNamespace, coordinator.IsolateNamespace)
 	s.balancer.Coordinator, s.balancer.Settings, s.balancer.GetStatistics = coordinator, s.runtime.Settings, relay.Shards.GetStatistics
@@ -38,7 +38,7 @@ func (s *server) runResharding(ctx context.Context, relay audit.Relay) {
 	}
 	s.balancer.AreGroupsHealthy = func(ctx context.Context) bool {
 		cluster := s.controlClient.RunSurvey(ctx).DescribeCluster()
-		return !cluster.IsStale && !slices.ContainsFunc(cluster.Groups, func(group api.Group) bool { return !group.Healthy && !group.IsUnused })
+		return !cluster.IsStale && !slices.ContainsFunc(cluster.Groups, func(group api.Group) bool { return !group.Healthy })
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -74,7 +74,7 @@ func (s *Survey) DescribeNodes() []api.Node {
 	for groupID, desired := range s.Map.Groups {
 		_, leader := s.FindLeader(uint32(groupID))
 		for index := range s.Map.ListNodes(clustermap.RoleMetadata) {
-			if node := &nodes[index]; !slices.Contains(desired.Voters, node.ID) && (leader == nil || slices.Contains(leader.Members, node.ID)) {
+			if node := &nodes[index]; !slices.Contains(desired.Voters, node.ID) && (leader == nil && !s.isUnused(groupID) || slices.Contains(leader.GetMembers(), node.ID)) {
 				node.AssignmentCount++
 			}
 		}

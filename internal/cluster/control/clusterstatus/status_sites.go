@@ -52,7 +52,7 @@ func (s *Survey) simulateSiteLoss(site *api.Site, groups []api.Group) {
 	}
 	for _, described := range groups {
 		remaining := slices.DeleteFunc(slices.Clone(described.CurrentVoters), func(nodeID string) bool { return isAbsent[nodeID] || s.Map.Nodes[nodeID] == nil })
-		if _, leader := s.FindLeader(uint32(described.ID)); 2*len(remaining) <= int(leader.GetVoterCount()) {
+		if _, leader := s.FindLeader(uint32(described.ID)); 2*len(remaining) <= int(leader.GetVoterCount()) && holdsData(described) {
 			site.GroupsWithoutQuorum++
 		}
 	}

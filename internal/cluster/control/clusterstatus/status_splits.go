@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 )
 
 // describeShard sets the fields of group that only a journal shard has.
@@ -27,7 +28,9 @@ func (s *Survey) describeShard(group *api.Group) {
 	if state != "" {
 		group.Split = &api.GroupSplit{ParentGroup: split.Parent + 1, FirstNamespace: api.NamespaceID(split.First), LastNamespace: api.NamespaceID(split.Last), State: state}
 	}
-	group.IsUnused = state == "" && shard >= routes.BaseCount
+	if group.IsUnused = s.isUnused(group.ID); group.IsUnused && group.Leader == "" {
+		group.Healthy, group.WaitingFor = true, []string{} // Its split may have been abandoned before it was created.
+	}
 	if host, _ := s.FindLeader(control.GroupID); host != nil {
 		for _, load := range s.Reports[host.NodeId].GetStats().GetShardLoads() {
 			if int(load.Shard) == shard {
@@ -40,4 +43,26 @@ func (s *Survey) describeShard(group *api.Group) {
 // holdsData is false for a group whose loss of a quorum delays no request.
 func holdsData(group api.Group) bool {
 	return !group.IsUnused && (group.Split == nil || group.Split.State != api.SplitCopying)
+}
+
+// isUnused reports whether a group of the map is neither routed nor the child of a pending split.
+func (s *Survey) isUnused(groupID int) bool {
+	_, isPending := s.Map.FindPendingSplit(groupID - 1)
+	return groupID != control.GroupID && groupID < len(s.Map.Groups) && !isPending && !s.Map.GetRoutes().IsRouted(groupID-1)
+}
+
+// ListGroupsToRecover returns the IDs below CountGroups, without the unused groups of which no node has a replica.
+func (s *Survey) ListGroupsToRecover() (groupIDs []uint32) {
+	for groupID := range s.CountGroups() {
+		if !s.isUnused(int(groupID)) || slices.ContainsFunc(s.Hosts, func(host *controlpb.HostStatus) bool { return len(FindReplica(host, groupID).GetMembers()) > 0 }) {
+			groupIDs = append(groupIDs, groupID)
+		}
+	}
+	return groupIDs
+}
+
+// CountGroupsInLineage is CountGroups without the replicas that a restore has displaced.
+func (s *Survey) CountGroupsInLineage() int {
+	current := Survey{Map: s.Map, Hosts: slices.DeleteFunc(slices.Clone(s.Hosts), func(host *controlpb.HostStatus) bool { return host.GetLineage() != s.Map.Lineage })}
+	return int(current.CountGroups())
 }
