@@ -2,6 +2,7 @@ package syncsim
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -77,7 +78,9 @@ func (r *randomRun) damageCache(current *device) {
 	entryPath := pickElement(r, append(entryPaths, "absent"))
 	info, _ := current.disk.Stat(entryPath)
 	data, _ := current.disk.FS.ReadFile(entryPath)
-	if current.getStubs().GetChange(info.Identity) != 0 { // The record of an interrupted hydration explains any change.
+	parent, _ := current.disk.Stat(path.Dir(entryPath))
+	// The record of a recent hydration explains any change.
+	if current.stubs.GetChange(info.Identity)|current.stubs.GetChange(stub.GetLocationKey(parent.Identity, path.Base(entryPath))) != 0 {
 		return
 	}
 	current.traceEvent("DAMAGE %s %q", kind, entryPath)
@@ -114,9 +117,7 @@ func TestRandomDamageToACacheCausesNoCommit(t *testing.T) {
 		expected := ana.takeSnapshot(".")
 		r.requireConvergence()
 		require.Equal(r.t, expected, r.readServer())
-		for _, commit := range r.server.commits {
-			require.Equal(r.t, ana.name, commit.scope.User, "a device without a user made a commit")
-		}
+		r.server.requireCommitsOnlyBy(r.t, ana)
 	})
 }
 

@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,8 @@ func (d *drive) addNamespace(info api.Namespace) *namespace {
 		Path: n.directory, Binding: syncer.Binding{Namespace: info.ID, NamespaceName: info.Name}, IdleTimeout: idleTimeout,
 		Frontend: &syncer.Frontend{Configure: n.configureEngine, OnStop: func() { n.tracker.Close() }},
 	})[0]
+	storedShare, _ := os.ReadFile(filepath.Join(n.directory, stub.SharePath)) // Without it, the files count once the engine runs.
+	d.budget.AddDirectory(n.id, storedShare, func() { n.handle.RequestScan(".", false) }, time.Now())
 	return n
 }
 
@@ -76,7 +79,8 @@ func (n *namespace) configureEngine(config *engine.Config) (err error) {
 
 // stop ends the engine. Files that are still open keep their descriptors.
 func (n *namespace) stop() error {
-	if n.handle.Remove(); n.stubs == nil {
+	n.handle.Remove()
+	if n.drive.budget.RemoveDirectory(n.id); n.stubs == nil {
 		return nil
 	}
 	return errors.Join(n.stubs.Close(), n.root.Close())

@@ -1,12 +1,24 @@
 package stub
 
-import "sync"
+import (
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+// SharePath has the Share of a directory when its engine last stopped.
+const SharePath = Directory + "/share.json"
+
+// startTimeout is how long the others wait for a stopped engine to evict its older files.
+const startTimeout = 30 * time.Second
 
 // Rank orders the evictions. Content that was authored here comes last, because devices resubmit it after a restore of the cluster.
 type Rank struct {
-	IsAuthoredHere bool
+	IsAuthoredHere bool `json:"authored_here"`
 	// UseTime is that of the last access, in Unix nanoseconds.
-	UseTime int64
+	UseTime int64 `json:"use_time"`
 }
 
 // IsBefore reports whether a file with r is evicted before one with other.
@@ -20,11 +32,27 @@ func (r Rank) IsBefore(other Rank) bool {
 // Share is the part of a Budget that one directory uses.
 type Share struct {
 	// ByteCount is the size of its complete files that are in sync and not pinned, apart from those being evicted.
-	ByteCount int64
+	ByteCount int64 `json:"byte_count"`
 	// Next is the rank of the file that it would evict next, or nil if it cannot evict one now.
-	Next *Rank
-	// Wake makes its engine run a step. It does not block.
-	Wake func()
+	Next *Rank `json:"next"`
+	// Wake makes its engine run a step, and does not block. It is nil if no engine runs.
+	Wake func() `json:"-"`
+}
+
+// StoreShare writes SharePath.
+func (f *Filesystem) StoreShare(share Share) error {
+	encoded, err := json.Marshal(share)
+	if err != nil {
+		return err
+	}
+	return writeFile(f.Filesystem, SharePath, encoded)
+}
+
+type account struct {
+	Share
+	startEngine func()
+	// startTime is when startEngine was called since the last UpdateShare, or zero.
+	startTime time.Time
 }
 
 // Budget bounds the disposable files of all on-demand directories of a process. It is safe for concurrent use.
@@ -32,13 +60,13 @@ type Budget struct {
 	limitBytes int64
 
 	mutex     sync.Mutex
-	shares    map[*Filesystem]Share
+	accounts  map[api.NamespaceID]*account
 	usedBytes int64
 }
 
 // NewBudget returns a budget of limitBytes.
 func NewBudget(limitBytes int64) *Budget {
-	return &Budget{limitBytes: limitBytes, shares: map[*Filesystem]Share{}}
+	return &Budget{limitBytes: limitBytes, accounts: map[api.NamespaceID]*account{}}
 }
 
 // GetLimitBytes returns the limit of NewBudget.
@@ -51,26 +79,72 @@ func (b *Budget) GetUsedBytes() int64 {
 	return b.usedBytes
 }
 
-// UpdateShare replaces the share of directory, and reports whether that is to evict its next file. If another directory is, it wakes that one.
-func (b *Budget) UpdateShare(directory *Filesystem, share Share) (mustEvict bool) {
+// AddDirectory counts a directory whose engine starts only when it is used. storedShare is the data of its SharePath, if it has one.
+// startEngine does not block, and is called when the directory has the next file to evict.
+func (b *Budget) AddDirectory(namespace api.NamespaceID, storedShare []byte, startEngine func(), now time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.usedBytes += share.ByteCount - b.shares[directory].ByteCount
-	if b.shares[directory] = share; share.ByteCount == 0 {
-		delete(b.shares, directory)
+	if b.accounts[namespace] == nil {
+		var share Share
+		if json.Unmarshal(storedShare, &share) != nil || share.ByteCount < 0 { // The engine reports it when it next runs.
+			share = Share{}
+		}
+		b.setShareLocked(namespace, share)
 	}
+	b.accounts[namespace].startEngine = startEngine
+	b.selectAccountLocked(nil, now)
+}
+
+// RemoveDirectory undoes AddDirectory, after the engine has stopped.
+func (b *Budget) RemoveDirectory(namespace api.NamespaceID) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.setShareLocked(namespace, Share{})
+	delete(b.accounts, namespace)
+}
+
+// UpdateShare replaces the share of namespace, and reports whether that is to evict its next file. If another directory is, it wakes that one.
+func (b *Budget) UpdateShare(namespace api.NamespaceID, share Share, now time.Time) (mustEvict bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	caller := b.setShareLocked(namespace, share)
+	return b.selectAccountLocked(caller, now) == caller
+}
+
+func (b *Budget) setShareLocked(namespace api.NamespaceID, share Share) *account {
+	if b.accounts[namespace] == nil {
+		b.accounts[namespace] = &account{}
+	}
+	updated := b.accounts[namespace]
+	b.usedBytes += share.ByteCount - updated.ByteCount
+	updated.Share, updated.startTime = share, time.Time{}
+	return updated
+}
+
+func (a *account) canEvict(now time.Time) bool {
+	return a.Next != nil && (a.Wake != nil || a.startEngine != nil && (a.startTime.IsZero() || now.Sub(a.startTime).Abs() < startTimeout))
+}
+
+// selectAccountLocked returns the account that is to evict a file, or nil. It wakes or starts its engine unless that is caller, which may be nil.
+func (b *Budget) selectAccountLocked(caller *account, now time.Time) (selected *account) {
 	if b.usedBytes <= b.limitBytes {
-		return false
+		return nil
 	}
-	first := share
-	for _, other := range b.shares {
-		if other.Next != nil && (first.Next == nil || other.Next.IsBefore(*first.Next)) {
-			first = other
+	if caller != nil && caller.canEvict(now) { // It wins a tie.
+		selected = caller
+	}
+	for _, other := range b.accounts {
+		if other.canEvict(now) && (selected == nil || other.Next.IsBefore(*selected.Next)) {
+			selected = other
 		}
 	}
-	if first.Next != share.Next {
-		first.Wake()
-		return false
+	switch {
+	case selected == nil || selected == caller:
+	case selected.Wake != nil:
+		selected.Wake()
+	case selected.startTime.IsZero():
+		selected.startTime = now
+		selected.startEngine()
 	}
-	return share.Next != nil
+	return selected
 }

@@ -52,6 +52,7 @@ type Filesystem struct {
 	// compactionMutex keeps the file of log open during an fsync.
 	compactionMutex sync.RWMutex
 	stagedCount     atomic.Uint64
+	hasSavedScan    atomic.Bool
 	// guards has the localfs.Fingerprint of each target of ReplaceInPlace.
 	guards      sync.Map
 	requestScan atomic.Pointer[func(path string, isRecursive bool)]

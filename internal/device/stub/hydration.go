@@ -80,7 +80,7 @@ func (f *Filesystem) InstallStaged(staged Staged, stubPath string) error {
 	} else if err != nil {
 		return err
 	}
-	defer f.log.beginChange(current.Identity, Overwritten)()
+	defer f.beginChange(stubPath, current.Identity, Overwritten)()
 	if err := f.exchangeStaged(staged, stubPath, current); err != nil {
 		return err
 	}

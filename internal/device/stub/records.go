@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"hash/fnv"
 	"maps"
+	"path"
 	"slices"
 	"sync"
 
@@ -144,7 +146,28 @@ func (f *Filesystem) recordChange(entryPath string, change Change) (end func()) 
 	if err != nil {
 		return func() {} // The system call reports it, or there is nothing to replace.
 	}
-	return f.log.beginChange(f.MapIdentity(info.Identity), change)
+	return f.beginChange(entryPath, f.MapIdentity(info.Identity), change)
+}
+
+// beginChange also records the location of the entry until a scan is saved. After a power loss, the state may have another identity for it.
+func (f *Filesystem) beginChange(entryPath string, identity uint64, change Change) (end func()) {
+	end = f.log.beginChange(identity, change)
+	if f.hasSavedScan.Load() {
+		return end
+	}
+	parent, err := f.Filesystem.Stat(path.Dir(entryPath))
+	if err != nil {
+		return end
+	}
+	endByIdentity, endByLocation := end, f.log.beginChange(GetLocationKey(parent.Identity, path.Base(entryPath)), change)
+	return func() { endByIdentity(); endByLocation() }
+}
+
+// GetLocationKey returns what stands for the identity of the entry called name in the directory with parentIdentity.
+func GetLocationKey(parentIdentity uint64, name string) uint64 {
+	hash := fnv.New64a()
+	hash.Write(append(binary.BigEndian.AppendUint64(nil, parentIdentity), name...))
+	return hash.Sum64()
 }
 
 // GetChange returns what applications have done to the entry with identity, since the last DropRecords that covered it.
@@ -203,6 +226,7 @@ func (f *Filesystem) CountRecords() RecordCounts {
 // DropRecords forgets the changes up to endSeq, which a durably saved scan has found.
 // If isKnown is not nil, it also forgets the aliases of the identities that are not known and have no change.
 func (f *Filesystem) DropRecords(endSeq uint64, isKnown func(identity uint64) bool) error {
+	f.hasSavedScan.Store(true)
 	f.compactionMutex.Lock()
 	defer f.compactionMutex.Unlock()
 	f.log.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strconv"
 	"sync"
@@ -24,6 +25,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localdb"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
@@ -163,6 +165,9 @@ func isRecoverable(err error) bool {
 
 // claimDirectory takes the lock that excludes other sync processes, and stores the binding.
 func (s *supervisor) claimDirectory() (*flock.Flock, error) {
+	if _, err := os.Stat(filepath.Join(s.directory.Path, stub.Directory)); err == nil && s.directory.Frontend == nil {
+		return nil, fmt.Errorf("%s %w", s.directory.Path, errBackingDirectory)
+	}
 	lock := flock.New(s.directory.getStatePath(processLockName))
 	if isLocked, err := lock.TryLock(); err != nil {
 		return nil, err

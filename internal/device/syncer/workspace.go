@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
@@ -98,10 +100,29 @@ func (w *workspace) startEngine(config engine.Config, frontend *Frontend, events
 			w.resources = append(w.resources, closerFunc(frontend.OnStop))
 		}
 	}
+	if config.Stubs == nil {
+		if err := openBackingDirectory(&config); err != nil {
+			return err
+		}
+	}
 	if w.engineFilesystem = config.Filesystem; config.Accesses != nil {
 		w.engineFilesystem = config.Accesses.WrapFilesystem(config.Filesystem)
 	}
 	w.engine, err = engine.New(config, events)
+	return err
+}
+
+var errBackingDirectory = errors.New("is in the cache of a drive, and most of its files are stubs; use the drive, or sync to another directory")
+
+// openBackingDirectory lets status read the cache of a stopped drive. Any other engine would take its stubs for edits.
+func openBackingDirectory(config *engine.Config) (err error) {
+	if _, err = config.Filesystem.Stat(stub.Directory); localfs.IsAbsent(err) {
+		return nil
+	} else if err != nil || !config.IsReadOnly {
+		return cmp.Or(err, errBackingDirectory)
+	}
+	config.Stubs, err = stub.Open(stub.Config{Filesystem: config.Filesystem, Namespace: config.Namespace, IsReadOnly: true})
+	config.ListsOnDemand = true
 	return err
 }
 

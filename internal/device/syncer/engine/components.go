@@ -120,7 +120,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	})
 	e.storage = storage.NewPolicy(storage.Config{
 		Trees: e.trees, State: e.state, Queue: e.queue, Store: e.store, Accesses: e.accesses, Stubs: config.Stubs, Budget: config.Budget,
-		Filesystem: config.Filesystem, Now: config.Now, Wake: e.Wake,
+		Filesystem: config.Filesystem, Now: config.Now, Wake: e.Wake, Namespace: config.Namespace,
 	})
 	e.scanner.Stubs, e.accesses.OnUse = config.Stubs, e.storage.RecordUse
 	e.volumes = volumes.NewTable(volumes.Config{

@@ -307,7 +307,7 @@ func (e *Engine) Stop() error {
 	e.gate.Stop()
 	e.prefetcher.Stop()
 	e.local.EndRun()
-	e.storage.WithdrawCandidates()
+	e.storage.StoreShare()
 	return e.store.SaveStateDurably()
 }
 

@@ -10,11 +10,10 @@ import (
 // decideStorage takes a node that is in sync. Neither action changes an entry, so a member of a package or group has them by itself.
 func (p *Planner) decideStorage(node *tree.Node) Action {
 	switch {
-	case p.conditions.IsRestoreCheckPending():
 	case p.conditions.NeedsHydration(node):
-		return Action{Kind: Hydrate, Node: node}
+		return p.applyExceptions(Action{Kind: Hydrate, Node: node})
 	case p.conditions.NeedsStub(node):
-		return Action{Kind: Evict, Node: node}
+		return p.applyExceptions(Action{Kind: Evict, Node: node})
 	}
 	return Action{Node: node}
 }

@@ -8,14 +8,23 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
+// GetRecordedChange returns what applications have done to the last scanned entry of node in an on-demand directory.
+func (s *Scanner) GetRecordedChange(node *tree.Node) stub.Change {
+	change := s.Stubs.GetChange(node.Fingerprint.Identity)
+	if node.Local != nil {
+		change |= s.Stubs.GetChange(stub.GetLocationKey(node.Local.Parent.Fingerprint.Identity, node.Local.Name))
+	}
+	return change
+}
+
 // flagUnrecordedAbsence precedes the detachment of node. Only an application's removal of node, or its move of node or an ancestor, explains that.
 func (s *Scanner) flagUnrecordedAbsence(node *tree.Node) {
 	if s.Stubs == nil {
 		return
 	}
-	isRecorded := s.Stubs.GetChange(node.Fingerprint.Identity)&stub.Removed != 0
+	isRecorded := s.GetRecordedChange(node)&stub.Removed != 0
 	for moved := node; !isRecorded && moved.ID != tree.RootID && moved.Local != nil; moved = moved.Local.Parent {
-		isRecorded = s.Stubs.GetChange(moved.Fingerprint.Identity)&stub.Moved != 0
+		isRecorded = s.GetRecordedChange(moved)&stub.Moved != 0
 	}
 	node.SetFlag(tree.Unrecorded, !isRecorded)
 }
@@ -27,8 +36,8 @@ func (s *Scanner) trackStub(node *tree.Node, info localfs.Info) {
 	}
 	previous, isStub, wasStub := cmp.Or(node.Local, node.Synced), info.Placeholder != nil, node.HasFlag(tree.Placeholder)
 	isUnchanged := node.Fingerprint == info.Fingerprint() || isStub && previous != nil && previous.ID == info.Placeholder.ContentID
-	isRecorded := s.Stubs.GetChange(node.Fingerprint.Identity) != 0 || node.Local == nil && !node.HasFlag(tree.Unrecorded)
-	if isUnrecorded := (isStub || wasStub) && !isUnchanged && !isRecorded; isUnrecorded || node.Local == nil {
+	isAbsenceRecorded := node.Local == nil && !node.HasFlag(tree.Unrecorded)
+	if isUnrecorded := (isStub || wasStub) && !isUnchanged && !isAbsenceRecorded && s.GetRecordedChange(node) == 0; isUnrecorded || node.Local == nil {
 		node.SetFlag(tree.Unrecorded, isUnrecorded)
 	}
 	if node.SetPlaceholder(info.Placeholder); isStub != wasStub {

@@ -79,7 +79,7 @@ func (w *Writer) replaceWithStub(ctx context.Context, node *tree.Node) error {
 	if err != nil {
 		return err
 	}
-	if current.HasOtherLinks || !node.IsStub() && w.Storage.Stubs.GetChange(current.Identity) != 0 { // Such a record would also explain a later change of the stub.
+	if current.HasOtherLinks || !node.IsStub() && w.Scanner.GetRecordedChange(node) != 0 { // Such a record would also explain a later change of the stub.
 		return staging.ErrInUse
 	}
 	staged, err := w.takeStagedFile(ctx, node, true)

@@ -133,11 +133,7 @@ func (p *Policy) PostponeStub(node *tree.Node) {
 
 func (p *Policy) selectEvictions() {
 	for queue := &p.evictions; p.Budget != nil; {
-		share := stub.Share{ByteCount: queue.byteCount, Wake: p.Wake}
-		if len(queue.candidates) > 0 {
-			share.Next = new(queue.candidates[0].rank)
-		}
-		if !p.Budget.UpdateShare(p.Stubs, share) || len(queue.selected) >= maxSelectedCount {
+		if !p.Budget.UpdateShare(p.Namespace, p.describeShare(p.Wake), p.Now()) || len(queue.selected) >= maxSelectedCount {
 			return
 		}
 		node := queue.candidates[0].node
@@ -151,9 +147,35 @@ func (p *Policy) selectEvictions() {
 	}
 }
 
-// WithdrawCandidates runs when the engine stops or cannot plan. Its files still count, and other directories evict instead.
+func (p *Policy) describeShare(wake func()) stub.Share {
+	share := stub.Share{ByteCount: p.evictions.byteCount, Wake: wake}
+	if len(p.evictions.candidates) > 0 {
+		share.Next = new(p.evictions.candidates[0].rank)
+	}
+	return share
+}
+
+// WithdrawCandidates runs while the engine cannot plan, as offline. Its files still count, and other directories evict instead.
 func (p *Policy) WithdrawCandidates() {
 	if p.Stubs != nil && p.Budget != nil {
-		p.Budget.UpdateShare(p.Stubs, stub.Share{ByteCount: p.evictions.byteCount, Wake: p.Wake})
+		p.examineChanges()
+		p.Budget.UpdateShare(p.Namespace, stub.Share{ByteCount: p.evictions.byteCount, Wake: p.Wake}, p.Now())
+	}
+}
+
+// StoreShare runs when the engine stops. Its files count, also in the next process, and the budget starts it when they are the oldest.
+func (p *Policy) StoreShare() {
+	if p.Stubs == nil || p.Budget == nil {
+		return
+	}
+	p.examineChanges()
+	for node := range p.evictions.selected {
+		p.evictions.addFile(node, p.evictions.files[node].rank)
+	}
+	share := p.describeShare(nil)
+	if p.Budget.UpdateShare(p.Namespace, share, p.Now()); share.ByteCount == 0 {
+		_ = p.Stubs.RemoveFile(stub.SharePath) // It is usually absent.
+	} else if err := p.Stubs.StoreShare(share); err != nil {
+		p.Store.Logger.Warn("cannot store the size of the cached files", "error", err)
 	}
 }

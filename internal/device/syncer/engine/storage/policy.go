@@ -9,6 +9,7 @@ package storage
 import (
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -32,6 +33,7 @@ type Config struct {
 	// Stubs is nil unless the directory is an on-demand one. Budget may be nil in any case.
 	Stubs      *stub.Filesystem
 	Budget     *stub.Budget
+	Namespace  api.NamespaceID
 	Filesystem localfs.Filesystem
 	Now        func() time.Time
 	Wake       func()
@@ -120,12 +122,13 @@ func (p *Policy) NeedsStub(node *tree.Node) bool {
 
 // UpdateStorage follows each planning pass. It queues the files that need a hydration or a stub.
 func (p *Policy) UpdateStorage() {
-	if p.Stubs == nil {
-		return
+	if p.Stubs != nil && !p.State.IsRestoreCheckPending { // Until then the planner would not act.
+		p.examineChanges()
+		p.selectEvictions()
 	}
-	if p.State.IsRestoreCheckPending { // The planner would not act yet.
-		return
-	}
+}
+
+func (p *Policy) examineChanges() {
 	if p.historyID != p.State.HistoryID {
 		p.historyID, p.historyKey = p.State.HistoryID, retention.GetHistoryKey(p.State.HistoryID)
 		for node := range p.Trees.All() {
@@ -142,7 +145,6 @@ func (p *Policy) UpdateStorage() {
 			p.examineNode(node)
 		}
 	}
-	p.selectEvictions()
 }
 
 func (p *Policy) examineNode(node *tree.Node) {
