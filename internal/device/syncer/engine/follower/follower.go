@@ -32,6 +32,9 @@ import (
 // errInconsistentJournal means that an entry does not fit the remote tree, which is then listed again.
 var errInconsistentJournal = errors.New("entry does not match the remote tree")
 
+// maxPushDelay bounds the wait for the watch stream to deliver this device's commit, which spares a read of the journal and its round trip.
+const maxPushDelay = 25 * time.Millisecond
+
 var localKinds = map[api.Kind]localfs.Kind{
 	api.KindFile: localfs.KindFile, api.KindDirectory: localfs.KindDirectory, api.KindSymlink: localfs.KindSymlink,
 }
@@ -42,7 +45,7 @@ type Follower struct {
 	State        *statedb.State
 	Transfers    *transfer.Manager
 	LostChanges  *fork.Tracker
-	Inbox        interface{ TakeDelivery() inbox.Delivery }
+	Inbox        *inbox.Inbox
 	Queue        *workqueue.Queue
 	Store        *checkpoint.Store
 	Session      *remote.Session
@@ -113,8 +116,13 @@ func (f *Follower) exchangeChanges(ctx context.Context, pushed []api.JournalEntr
 		return err
 	}
 	// The result of a commit binds file IDs, so it must precede the commit's journal entry.
+	hasCommit, startTime := f.State.Commit != nil, f.Session.Now()
 	if err := f.Commits.SendPendingCommit(ctx); err != nil {
 		return err
+	}
+	if hasCommit && !f.Session.NeedsJournalRead() && f.State.Cursor < f.State.CommittedSeq {
+		timeout := min(f.Session.Now().Sub(startTime)/2, maxPushDelay)
+		pushed = append(pushed, f.Inbox.AwaitEntries(f.State.Cursor, f.State.CommittedSeq, timeout)...)
 	}
 	if f.State.IsRestoreCheckPending && f.State.Cursor >= f.State.CommittedSeq {
 		f.Session.RequestJournalRead()

@@ -4,6 +4,7 @@ package inbox
 
 import (
 	"sync"
+	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
@@ -118,6 +119,24 @@ func (i *Inbox) TakeChanges() scanner.Changes { return takeField(i, &i.changes) 
 
 // TakeDelivery returns and clears what the watch stream has reported.
 func (i *Inbox) TakeDelivery() Delivery { return takeField(i, &i.delivery) }
+
+// AwaitEntries returns and clears the delivered entries. If the stream has kept up with appliedSeq, it first waits
+// at most timeout for the entry with seq. No other call of WatchEntries may be in effect.
+func (i *Inbox) AwaitEntries(appliedSeq, seq api.Seq, timeout time.Duration) []api.JournalEntry {
+	i.mutex.Lock()
+	isCurrent := i.deliveredSeq >= max(1, appliedSeq)
+	i.mutex.Unlock()
+	if isCurrent && timeout > 0 {
+		delivered := make(chan struct{})
+		i.WatchEntries(seq-1, func() { close(delivered) })
+		select {
+		case <-delivered:
+		case <-time.After(timeout):
+		}
+		i.WatchEntries(0, nil)
+	}
+	return takeField(i, &i.delivery.Entries)
+}
 
 // TakeCompletions returns and clears the completions of the finished jobs.
 func (i *Inbox) TakeCompletions() []func() { return takeField(i, &i.completions) }

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +30,14 @@ func TestJobCompletesOnlyThroughTheInbox(t *testing.T) {
 	}
 	require.Equal(t, []string{"work", "complete"}, calls)
 	require.Empty(t, events.TakeCompletions())
+}
+
+func TestEntriesAreAwaitedOnlyFromAStreamThatHasKeptUp(t *testing.T) {
+	events := New()
+	require.Empty(t, events.AwaitEntries(0, 1, time.Hour))
+	events.DeliverEntries([]api.JournalEntry{{Seq: 1}})
+	require.Len(t, events.AwaitEntries(2, 3, time.Hour), 1)
+	require.Empty(t, events.AwaitEntries(1, 2, time.Nanosecond))
+	go events.DeliverEntries([]api.JournalEntry{{Seq: 2}})
+	require.Equal(t, []api.JournalEntry{{Seq: 2}}, events.AwaitEntries(1, 2, time.Hour))
 }
