@@ -201,7 +201,6 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		State: e.state, Scanner: e.scanner, LostChanges: e.lostChanges, Queue: e.queue, Selection: e.selection, Accesses: e.accesses, Volumes: e.volumes,
 		Usage: e.usage, Holds: e.holds, Jobs: e.jobs, Commits: e.commits, Saves: e.saves, Uploads: e.uploads, Restoration: e.restoration,
 		RenamedFiles: e.renamedFiles, HasAliases: config.KeepsLocalNames, Storage: e.storage,
-		IsWinnerMember: func(node *tree.Node) bool { return e.downloads.IsWinnerMember(node) },
 	}
 	e.disk = &install.Writer{
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Copies: e.copies,

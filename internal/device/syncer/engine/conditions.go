@@ -42,8 +42,6 @@ type conditions struct {
 	Restoration  *restorecheck.Detector
 	RenamedFiles *renamedFiles
 	HasAliases   bool
-	// IsWinnerMember reports whether the staged file of a node belongs to the download of its document.
-	IsWinnerMember func(*tree.Node) bool
 }
 
 func (c *conditions) IsBusy(node *tree.Node) bool {
@@ -105,11 +103,11 @@ func (c *conditions) IsEditedBackup(node *tree.Node) bool { return c.Saves.IsEdi
 func (c *conditions) IsLockFile(node *tree.Node) bool { return c.Usage.IsLockFile(node) }
 
 func (c *conditions) NeedsHydration(node *tree.Node) bool {
-	return c.Storage.NeedsHydration(node) && !c.IsWinnerMember(node)
+	return c.Storage.NeedsHydration(node)
 }
 
 func (c *conditions) NeedsStub(node *tree.Node) bool {
-	return c.Storage.NeedsStub(node) && !c.IsWinnerMember(node)
+	return c.Storage.NeedsStub(node)
 }
 
 func (c *conditions) IsContentGone(node *tree.Node) bool { return c.Jobs.IsContentGone(node) }
