@@ -28,6 +28,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The control group: distribution, detection and accounts](control-group.md)
 - [When a node is up](node-availability.md)
 - [One cluster over three sites](sites.md)
+- [Splitting a shard while saves continue](shard-splits.md)
 - [Routing, scans and backups while shards split](shard-routing.md)
 - [Balancing shards by load and size](shard-balancer.md)
 - [Finding metadata nodes](peer-addresses.md)

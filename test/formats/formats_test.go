@@ -16,6 +16,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log"
 	"net"
@@ -106,6 +107,8 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 	verifySyncedDirectory(t, cluster)
 	runCLI(t, cluster, "cluster", "finalize")
 	replayExchanges(t, cluster, recorded.Revisions)
+	splitNamespaces(t, cluster, recorded.Revisions)
+	replayExchanges(t, cluster, recorded.Revisions)
 	// The collection uses the stored reference counts, and the reads after the restore check what it kept.
 	runCLI(t, cluster, "gc", "run", "--grace-period", "0s")
 	verifyStagedPagesAreGone(t, cluster)
@@ -115,6 +118,20 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 	replayExchanges(t, cluster, recorded.Revisions)
 	verifyAuditOutbox(t, cluster)
 	verifyBootstrapPlan(t, cluster)
+}
+
+// splitNamespaces moves each namespace that exchanges name, with the records that earlier releases wrote, to a new shard.
+func splitNamespaces(t *testing.T, cluster *testcluster.Cluster, exchanges []exchange) {
+	isSplit := map[api.NamespaceID]bool{}
+	for _, recorded := range exchanges {
+		var namespace api.NamespaceID
+		if _, err := fmt.Sscanf(recorded.Target, "/v1/namespaces/%x", (*uint64)(&namespace)); err == nil && !isSplit[namespace] {
+			_, err := cluster.Admin.SplitShard(t.Context(), namespace)
+			require.NoError(t, err)
+			isSplit[namespace] = true
+		}
+	}
+	require.Greater(t, len(isSplit), 1)
 }
 
 // deriveKey returns the key of every certificate in the fixtures, and its PEM block. It protects nothing.

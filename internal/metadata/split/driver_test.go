@@ -282,3 +282,57 @@ func TestVersion3HasNoSplitCommand(t *testing.T) {
 	require.Equal(t, "command has no action", results[0].Refusal.GetDetail())
 	require.Nil(t, journal.ReadSplitStatus(state))
 }
+
+// restartAttempt records the parent's history again, as a leader does that is slow to apply the first record.
+func (f *fixture) restartAttempt() {
+	history := &journalpb.History{Id: historyID, MapVersion: 2}
+	require.Empty(f.t, f.applyCommand(0, &journalpb.Command{Action: &journalpb.Command_SetHistory{SetHistory: history}}))
+	_, err := f.client.BeginSplit(f.t.Context(), historyID, testSplit)
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) sendToChild(step *journalpb.SplitCommand) *journalpb.Origin {
+	require.Empty(f.t, f.applyCommand(1, &journalpb.Command{HistoryId: historyID, Action: &journalpb.Command_Split{Split: step}}))
+	return journal.ReadSplitStatus(f.states[1]).Origin
+}
+
+func (f *fixture) requireMovedSeq(expected api.Seq) {
+	namespace, err := f.client.GetNamespace(f.t.Context(), shard.Scope{Namespace: movedNamespace, User: "olga"})
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, namespace.Seq)
+}
+
+func isReset(step *journalpb.SplitCommand) bool { return step.GetResetImport() != nil }
+func isChunk(step *journalpb.SplitCommand) bool { return step.GetImportChunk() != nil }
+
+func TestDelayedChunkOfAnEarlierAttemptIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.runUntil(isChunk, func() {})
+	delayedChunk := f.steps[len(f.steps)-1]
+	require.Empty(t, f.applyCommand(0, f.newCommit(movedNamespace)))
+	f.restartAttempt()
+	f.runUntil(isReset, func() {})
+	f.sendToChild(delayedChunk)
+	f.runUntilFinished()
+	f.requireMovedSeq(1)
+}
+
+func TestDelayedResetKeepsTheProgressOfItsAttempt(t *testing.T) {
+	f := newFixture(t)
+	f.runUntil(isReset, func() {})
+	delayedReset := f.steps[len(f.steps)-1]
+	f.runUntilCut()
+	require.True(t, f.sendToChild(delayedReset).Position.IsScanComplete)
+}
+
+// The driver of the second attempt has found the child importing, and the activation of the first one overtakes its reset.
+func TestDelayedResetKeepsAnActiveChild(t *testing.T) {
+	f := newFixture(t)
+	f.runUntil(func(step *journalpb.SplitCommand) bool { return step.GetActivate() != nil }, func() {})
+	f.restartAttempt()
+	require.Empty(t, f.applyCommand(1, f.newCommit(movedNamespace)))
+	split := journal.ReadSplitStatus(f.states[0]).Splits[0]
+	f.sendToChild(&journalpb.SplitCommand{SplitId: testSplit.ID, Attempt: split.Attempt, Action: &journalpb.SplitCommand_ResetImport{ResetImport: split.Child}})
+	f.runUntilFinished()
+	f.requireMovedSeq(1)
+}
