@@ -389,3 +389,54 @@ func TestChangesBetweenAPowerLossAndTheFirstScanAreCommitted(t *testing.T) {
 		require.Equal(t, snapshot{"renewed": "r2"}, w.requireConvergence())
 	})
 }
+
+func TestDamagedStubsAreRepairedOffline(t *testing.T) {
+	files := snapshot{"flipped": "first", "empty": "second", "zeros": "third", "truncated": "fourth"}
+	w, simulated, ana, ben := startWithDrive(t, 0, files)
+	ben.stopClient()
+	data, err := ben.disk.FS.ReadFile("flipped")
+	require.NoError(t, err)
+	data[40] ^= 1
+	for filePath, remains := range map[string][]byte{"flipped": data, "empty": nil, "zeros": make([]byte, stub.Size), "truncated": data[:100]} {
+		require.NoError(t, ben.disk.FS.WriteFile(filePath, remains))
+	}
+	ben.isOffline = true
+	ben.startClient()
+	ben.runStep()
+	require.Equal(t, files, ben.takeSnapshot("."))
+	ben.isOffline = false
+	ben.engine.ReportReconnection()
+	require.Equal(t, files, w.requireConvergence())
+	simulated.requireCommitsOnlyBy(t, ana)
+}
+
+func TestStubAtAnIgnoredPathIsHydratedBeforeItsDeletionIsCommitted(t *testing.T) {
+	w, _, _, ben := startWithDrive(t, 0, snapshot{ignore.FileName: "scratch/\n", "job/clip": "clip", "take": "take"})
+	require.NoError(t, ben.disk.MakeDirectory("scratch"))
+	ben.moveEntry("job", "scratch/job")
+	ben.moveEntry("take", "scratch/take")
+	ben.unreadableData = "take"
+	w.runFor(5 * time.Second)
+	ben.engine.ConfirmDeletions()
+	w.runFor(5 * time.Second)
+	require.Equal(t, snapshot{ignore.FileName: "scratch/\n", "take": "take"}, w.readServer())
+	ben.requireBlockedPaths("take")
+	ben.unreadableData = ""
+	w.runUntilSynced()
+	require.Equal(t, snapshot{ignore.FileName: "scratch/\n"}, w.readServer())
+	ben.requireCompleteFiles(ignore.FileName, "scratch/job/clip", "scratch/take")
+}
+
+func TestStubThatTakesThePathOfAFileInAJobBlocksNothing(t *testing.T) {
+	runAtEachOperation(t, func(t *testing.T, schedule func(*device, func())) {
+		w, _, _, ben := startWithDrive(t, unlimitedBytes, snapshot{"stub": "stub"})
+		ben.writeFile("new", "new")
+		schedule(ben, func() { require.NoError(t, ben.disk.Exchange("stub", "new")) })
+		for range 20 {
+			w.runFor(roundDuration)
+			require.Empty(t, ben.engine.BuildReport().Blocked)
+		}
+		ben.intercept = nil
+		require.Equal(t, ben.takeSnapshot("."), w.requireConvergence())
+	})
+}

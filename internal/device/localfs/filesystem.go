@@ -225,7 +225,7 @@ func StatExpected(filesystem Filesystem, path string, expected Fingerprint) (Inf
 // OpenExpected opens the file at path for reading, or returns ErrChanged unless it has the expected fingerprint.
 func OpenExpected(filesystem Filesystem, path string, expected Fingerprint) (File, error) {
 	file, err := filesystem.Open(path)
-	if IsAbsent(err) {
+	if IsAbsent(err) || errors.Is(err, ErrNotPresent) {
 		return nil, ErrChanged
 	} else if err != nil {
 		return nil, err

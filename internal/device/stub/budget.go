@@ -57,11 +57,10 @@ type account struct {
 
 // Budget bounds the disposable files of all on-demand directories of a process. It is safe for concurrent use.
 type Budget struct {
+	mutex      sync.Mutex
 	limitBytes int64
-
-	mutex     sync.Mutex
-	accounts  map[api.NamespaceID]*account
-	usedBytes int64
+	accounts   map[api.NamespaceID]*account
+	usedBytes  int64
 }
 
 // NewBudget returns a budget of limitBytes.
@@ -69,8 +68,20 @@ func NewBudget(limitBytes int64) *Budget {
 	return &Budget{limitBytes: limitBytes, accounts: map[api.NamespaceID]*account{}}
 }
 
-// GetLimitBytes returns the limit of NewBudget.
-func (b *Budget) GetLimitBytes() int64 { return b.limitBytes }
+// GetLimitBytes returns the current limit.
+func (b *Budget) GetLimitBytes() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.limitBytes
+}
+
+// SetLimitBytes replaces the limit, and wakes the directory that is to evict a file.
+func (b *Budget) SetLimitBytes(limitBytes int64, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.limitBytes = limitBytes
+	b.selectAccountLocked(nil, now)
+}
 
 // GetUsedBytes returns the sum of all shares.
 func (b *Budget) GetUsedBytes() int64 {

@@ -66,6 +66,24 @@ func (f *Filesystem) StageEmpty(placeholder localfs.Placeholder) (Staged, error)
 	return staged, file.Close()
 }
 
+// StageStub returns a durable stub with modifiedTime and the other attributes of the file at previousPath.
+func (f *Filesystem) StageStub(placeholder localfs.Placeholder, modifiedTime int64, previousPath string) (Staged, error) {
+	staged := f.newStaged(placeholder)
+	previous, err := f.Filesystem.Stat(previousPath)
+	if err == nil {
+		err = writeFile(f.Filesystem, staged.Path, f.EncodeStub(placeholder))
+	}
+	if err != nil {
+		return staged, err
+	}
+	previous.ModifiedTime = modifiedTime
+	return staged, f.copyMetadata(staged, previousPath, previous)
+}
+
+func (f *Filesystem) copyMetadata(staged Staged, previousPath string, previous localfs.Info) error {
+	return errors.Join(f.CopyAttributes(staged.Path, previousPath), f.SetPermissions(staged.Path, previous.Permissions), f.SetModifiedTime(staged.Path, previous.ModifiedTime))
+}
+
 // AdoptDownload is StageContent for a file that the engine has downloaded. The engine fsyncs the directory of its stub.
 func (f *Filesystem) AdoptDownload(file *transfer.File) Staged {
 	return Staged{Path: file.Path, filesystem: f.Filesystem, placeholder: localfs.Placeholder{ContentID: file.Content.ID}}
@@ -97,8 +115,7 @@ func (f *Filesystem) InstallStaged(staged Staged, stubPath string) error {
 }
 
 func (f *Filesystem) exchangeStaged(staged Staged, stubPath string, current localfs.Info) error {
-	err := errors.Join(f.CopyAttributes(staged.Path, stubPath), f.SetPermissions(staged.Path, current.Permissions), f.SetModifiedTime(staged.Path, current.ModifiedTime))
-	if err != nil {
+	if err := f.copyMetadata(staged, stubPath, current); err != nil {
 		return err
 	}
 	physical, err := f.Filesystem.Stat(staged.Path)

@@ -171,4 +171,6 @@ func TestBudgetSelectsTheOldestFileOfAllDirectories(t *testing.T) {
 	require.Equal(t, 1, wakeCount)
 	budget.RemoveDirectory(1)
 	require.EqualValues(t, 41, budget.GetUsedBytes())
+	budget.SetLimitBytes(40, now)
+	require.Equal(t, 2, wakeCount)
 }

@@ -115,7 +115,7 @@ type File struct {
 // openExpected opens the local file, or returns localfs.ErrChanged unless it has the expected fingerprint.
 func (m *Manager) openExpected(file *File) (localfs.File, localfs.Info, error) {
 	source, err := m.Filesystem.Open(file.Path)
-	if localfs.IsAbsent(err) {
+	if localfs.IsAbsent(err) || errors.Is(err, localfs.ErrNotPresent) {
 		return nil, localfs.Info{}, localfs.ErrChanged
 	} else if err != nil {
 		return nil, localfs.Info{}, err

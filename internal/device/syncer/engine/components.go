@@ -120,7 +120,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	})
 	e.storage = storage.NewPolicy(storage.Config{
 		Trees: e.trees, State: e.state, Queue: e.queue, Store: e.store, Accesses: e.accesses, Stubs: config.Stubs, Budget: config.Budget,
-		Filesystem: config.Filesystem, Now: config.Now, Wake: e.Wake, Namespace: config.Namespace,
+		Filesystem: config.Filesystem, Now: config.Now, Wake: e.Wake, Namespace: config.Namespace, Scanner: e.scanner, RunJob: runJob, InstallStaged: config.InstallStaged,
 	})
 	e.scanner.Stubs, e.accesses.OnUse = config.Stubs, e.storage.RecordUse
 	e.volumes = volumes.NewTable(volumes.Config{
@@ -190,7 +190,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, State: e.state, LostChanges: e.lostChanges, Queue: e.queue, Session: e.session, Selection: e.selection, Copies: e.copies,
 		Accesses: e.accesses, Volumes: e.volumes, Predecessors: e.predecessors, Holds: e.holds, Destinations: e.destinations, Jobs: e.jobs,
 		Classifier: e.classifier, Commits: e.commits, Saves: e.saves, Renames: e.renames, Filesystem: config.Filesystem, Now: config.Now,
-		RemovalDelay: config.RemovalDelay, MaxPackageOperationCount: config.MaxPackageOperationCount,
+		RemovalDelay: config.RemovalDelay, MaxPackageOperationCount: config.MaxPackageOperationCount, Storage: e.storage,
 	})
 	e.restoration = restorecheck.NewDetector(restorecheck.Config{
 		Trees: e.trees, State: e.state, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Session: e.session, Selection: e.selection,
@@ -205,7 +205,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.disk = &install.Writer{
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Copies: e.copies,
 		Accesses: e.accesses, Volumes: e.volumes, Usage: e.usage, Predecessors: e.predecessors, Jobs: e.jobs, Commits: e.commits, Saves: e.saves,
-		Filesystem: config.Filesystem, Storage: e.storage, InstallStaged: config.InstallStaged,
+		Filesystem: config.Filesystem, Storage: e.storage,
 	}
 	e.downloads = install.NewPackageDownloader(install.PackageDownloaderConfig{
 		Trees: e.trees, Scanner: e.scanner, Retained: e.retained, Inbox: e.Inbox, Store: e.store, Selection: e.selection, Accesses: e.accesses,

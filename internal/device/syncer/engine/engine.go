@@ -100,7 +100,7 @@ type Config struct {
 	Stubs *stub.Filesystem
 	// Budget bounds the complete files of on-demand directories that are in sync and not pinned. With nil, none is evicted.
 	Budget *stub.Budget
-	// InstallStaged, if set, calls Stubs.InstallStaged and moves the open descriptors of that stub to the content. Without it, only closed stubs are hydrated.
+	// InstallStaged is required with Stubs. It calls Stubs.InstallStaged, and moves the open descriptors of that stub to the content. Jobs call it too.
 	InstallStaged func(staged stub.Staged, stubPath string) error
 	// ListsOnDemand leaves each directory empty on disk until it is pinned, or WaitForListing is called for it.
 	ListsOnDemand bool
@@ -288,7 +288,7 @@ func (e *Engine) releaseIdleResources() {
 
 // IsSettled reports whether no work remains that will complete without an outside event.
 func (e *Engine) IsSettled() bool {
-	if !e.jobs.IsIdle() || e.destinations.IsSearching() || e.renames.IsSearching() || e.links.IsResolving() ||
+	if !e.jobs.IsIdle() || e.destinations.IsSearching() || e.renames.IsSearching() || e.links.IsResolving() || e.storage.IsHydrating() ||
 		e.HasChanges() || e.config.Siblings.MayNeedAnswer(e.config.Namespace) {
 		return false
 	}

@@ -32,12 +32,7 @@ func (w *Writer) HydrateFile(ctx context.Context, node *tree.Node) error {
 	if err != nil {
 		return err
 	}
-	stubPath, install := node.GetPath(tree.Local), w.InstallStaged
-	if install == nil {
-		if install = w.Storage.Stubs.InstallStaged; w.Filesystem.IsOpen(stubPath, localfs.OpenForReading) {
-			return staging.ErrInUse
-		}
-	}
+	stubPath := node.GetPath(tree.Local)
 	file, err := w.takeStagedFile(ctx, node, false)
 	if file == nil {
 		return err
@@ -45,7 +40,7 @@ func (w *Writer) HydrateFile(ctx context.Context, node *tree.Node) error {
 	staged := w.Storage.Stubs.AdoptDownload(file)
 	defer staged.Discard()
 	w.Store.MarkUnsynced(node.Local.Parent)
-	if err := install(staged, stubPath); err != nil {
+	if err := w.Storage.InstallStaged(staged, stubPath); err != nil {
 		return err
 	}
 	installed, err := w.Filesystem.Stat(stubPath)
@@ -115,6 +110,33 @@ func (w *Writer) readPlaceholder(node *tree.Node) *localfs.Placeholder {
 	return info.Placeholder
 }
 
+// RepairStubs follows each scan. It replaces what remains of damaged stubs at once, also offline, because the drive would serve those bytes.
+// If the synced content is no longer current, reads fail until its successor is installed.
+func (w *Writer) RepairStubs() {
+	for _, node := range w.Storage.TakeReplacedStubs() {
+		if isDamaged, _ := w.isDamagedStub(node); !isDamaged || node.Synced == nil {
+			continue
+		}
+		targetPath := node.GetPath(tree.Local)
+		staged, err := w.Storage.Stubs.StageStub(w.Storage.DescribeSyncedContent(node), node.Synced.ModifiedTime, targetPath)
+		if err == nil {
+			w.Store.MarkUnsynced(node.Local.Parent)
+			w.Inbox.RequestScan(targetPath, false)
+			// After a failure, DistrustChange removes the file.
+			_ = w.Storage.Stubs.ReplaceInPlace(staged.Path, targetPath, node.Fingerprint, func() error { return w.Filesystem.Exchange(staged.Path, targetPath) })
+		}
+		staged.Discard()
+	}
+}
+
+func (w *Writer) isDamagedStub(node *tree.Node) (bool, error) {
+	if node.Kind != localfs.KindFile || node.IsStub() || node.Local.Size > stub.Size {
+		return false, nil
+	}
+	data, err := w.Volumes.ReadLocalFile(node)
+	return err == nil && w.Storage.Stubs.IsDamagedStub(data), err
+}
+
 // DistrustChange executes planner.Distrust. What remains of a damaged stub is removed, and any other content conflicts with the server's.
 func (w *Writer) DistrustChange(node *tree.Node) error {
 	if !node.HasKnownData() {
@@ -132,10 +154,7 @@ func (w *Writer) DistrustChange(node *tree.Node) error {
 }
 
 func (w *Writer) removeDamagedStub(node *tree.Node) (isRemoved bool, _ error) {
-	if node.IsStub() || node.Local.Size > stub.Size {
-		return false, nil
-	}
-	if data, err := w.Volumes.ReadLocalFile(node); err != nil || !w.Storage.Stubs.IsDamagedStub(data) {
+	if isDamaged, err := w.isDamagedStub(node); !isDamaged {
 		return false, err
 	}
 	if err := w.removeFile(node); err != nil { // Retention expects the content ID of the local entry.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
-	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/access"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/checkpoint"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/copies"
@@ -34,23 +33,22 @@ import (
 
 // Writer creates, replaces, moves and deletes single local entries.
 type Writer struct {
-	Trees         *tree.Tree
-	State         *statedb.State
-	Scanner       *scanner.Scanner
-	Store         *checkpoint.Store
-	Selection     *selection.Selection
-	Copies        *copies.Registry
-	Accesses      *access.Log
-	Volumes       *volumes.Table
-	Usage         *usage.Monitor
-	Jobs          *jobs.Scheduler
-	Storage       *storage.Policy
-	InstallStaged func(staged stub.Staged, stubPath string) error
-	Commits       interface{ IsBatched(node *tree.Node) bool }
-	Saves         interface{ LinkSaveAtReadPath(node *tree.Node) error }
-	Filesystem    localfs.Filesystem
-	Inbox         inbox.ScanRequester
-	Queue         interface {
+	Trees      *tree.Tree
+	State      *statedb.State
+	Scanner    *scanner.Scanner
+	Store      *checkpoint.Store
+	Selection  *selection.Selection
+	Copies     *copies.Registry
+	Accesses   *access.Log
+	Volumes    *volumes.Table
+	Usage      *usage.Monitor
+	Jobs       *jobs.Scheduler
+	Storage    *storage.Policy
+	Commits    interface{ IsBatched(node *tree.Node) bool }
+	Saves      interface{ LinkSaveAtReadPath(node *tree.Node) error }
+	Filesystem localfs.Filesystem
+	Inbox      inbox.ScanRequester
+	Queue      interface {
 		DelayNode(node *tree.Node, class workqueue.DelayClass, reason string)
 	}
 	Predecessors interface {

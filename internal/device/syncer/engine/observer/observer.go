@@ -37,9 +37,12 @@ type Observer struct {
 	Storage  interface {
 		BeginScan() (finish func(isComplete bool) error)
 	}
-	Holds          *holds.Guard
-	Restoration    interface{ RecordReplacedFiles() }
-	Disk           interface{ FinishPendingRename() }
+	Holds       *holds.Guard
+	Restoration interface{ RecordReplacedFiles() }
+	Disk        interface {
+		FinishPendingRename()
+		RepairStubs()
+	}
 	Recovery       interface{ LoadRetainedFiles() }
 	Siblings       *siblings.Registry
 	Now            func() time.Time
@@ -128,6 +131,7 @@ func (o *Observer) ScanChanges() error {
 		return err
 	}
 	o.Disk.FinishPendingRename()
+	o.Disk.RepairStubs()
 	o.Usage.RecordPotentialEditors(result.VacatedLocations)
 	if changes.IsFullScan() {
 		o.Usage.CheckVolumeContents()

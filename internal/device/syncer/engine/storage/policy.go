@@ -17,8 +17,10 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/access"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/checkpoint"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
+	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -31,12 +33,15 @@ type Config struct {
 	Store    *checkpoint.Store
 	Accesses *access.Log
 	// Stubs is nil unless the directory is an on-demand one. Budget may be nil in any case.
-	Stubs      *stub.Filesystem
-	Budget     *stub.Budget
-	Namespace  api.NamespaceID
-	Filesystem localfs.Filesystem
-	Now        func() time.Time
-	Wake       func()
+	Stubs         *stub.Filesystem
+	Budget        *stub.Budget
+	Namespace     api.NamespaceID
+	Filesystem    localfs.Filesystem
+	Now           func() time.Time
+	Wake          func()
+	Scanner       *scanner.Scanner
+	RunJob        inbox.JobRunner
+	InstallStaged func(staged stub.Staged, stubPath string) error
 }
 
 // Policy answers whether a file is to be complete.
@@ -49,8 +54,9 @@ type Policy struct {
 	historyID         string
 	historyKey        uint32
 	evictions         evictionQueue
-	// unrecorded holds the nodes with tree.Unrecorded.
-	unrecorded tree.Set
+	omitted           omittedHydration
+	// unrecorded holds the nodes with tree.Unrecorded, each with its fingerprint at the last TakeReplacedStubs.
+	unrecorded map[*tree.Node]localfs.Fingerprint
 	// dropTime is the last DropRecords, and keptAliasCount the number of aliases after the last one that examined them.
 	dropTime       time.Time
 	keptAliasCount int
@@ -59,7 +65,7 @@ type Policy struct {
 // NewPolicy returns a Policy that tracks no node yet.
 func NewPolicy(config Config) *Policy {
 	p := &Policy{
-		Config: config, changed: tree.Set{}, pinnedDirectories: tree.Set{}, unrecorded: tree.Set{}, evictions: newEvictionQueue(), dropTime: config.Now(),
+		Config: config, changed: tree.Set{}, pinnedDirectories: tree.Set{}, unrecorded: map[*tree.Node]localfs.Fingerprint{}, evictions: newEvictionQueue(), dropTime: config.Now(),
 		historyID: config.State.HistoryID, historyKey: retention.GetHistoryKey(config.State.HistoryID),
 	}
 	_, isRootPinned := p.State.Pins.FindRecord(p.Trees.Root().FileID)
@@ -74,7 +80,11 @@ func (p *Policy) TrackNode(node *tree.Node) {
 		return
 	}
 	p.trackPin(node)
-	p.unrecorded.SetMembership(node, node.HasFlag(tree.Unrecorded))
+	if _, isTracked := p.unrecorded[node]; !node.HasFlag(tree.Unrecorded) {
+		delete(p.unrecorded, node)
+	} else if !isTracked {
+		p.unrecorded[node] = localfs.Fingerprint{}
+	}
 	if !node.IsInSync() || node.Local == nil {
 		p.evictions.removeFile(node)
 	}

@@ -3,6 +3,8 @@ package storage
 import (
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -58,5 +60,23 @@ func (p *Policy) returnLostEntries() {
 			node.SetFlag(tree.Unrecorded, false)
 			p.Trees.MarkChanged(node)
 		}
+	}
+}
+
+// TakeReplacedStubs returns the local files that have become tree.Unrecorded and were not yet returned with their fingerprint.
+func (p *Policy) TakeReplacedStubs() (nodes []*tree.Node) {
+	for _, node := range tree.ListSortedNodes(p.unrecorded) {
+		if node.Local != nil && p.unrecorded[node] != node.Fingerprint && !p.Store.IsReadOnly {
+			p.unrecorded[node], nodes = node.Fingerprint, append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// DescribeSyncedContent returns the placeholder of the synced entry of node.
+func (p *Policy) DescribeSyncedContent(node *tree.Node) localfs.Placeholder {
+	return localfs.Placeholder{
+		Namespace: p.Namespace, HistoryKey: retention.GetHistoryKey(p.State.HistoryID), FileID: node.FileID, Revision: node.Revision,
+		ContentID: node.Synced.ID, Size: node.Synced.Size,
 	}
 }

@@ -159,6 +159,9 @@ func (u *Uploader) DeleteNode(ctx context.Context, node *tree.Node) error {
 	if err := u.Destinations.CheckDeletable(node); err != nil {
 		return err
 	}
+	if err := u.Storage.CheckDeletable(ctx, node); err != nil {
+		return err
+	}
 	if err := u.Volumes.VerifyAbsence(node.Remote.Location); err != nil {
 		return err
 	}

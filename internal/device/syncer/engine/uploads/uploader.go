@@ -67,6 +67,9 @@ type Config struct {
 		CheckScanned(root *tree.Node) error
 		VerifyAbsence(location tree.Location) error
 	}
+	Storage interface {
+		CheckDeletable(ctx context.Context, root *tree.Node) error
+	}
 	Destinations interface {
 		CheckDeletable(root *tree.Node) error
 		RequestSearch(nodes []*tree.Node) (err error)
