@@ -33,9 +33,11 @@ func (g *Gateway) updateChannels(isDraining bool) (isReady bool) {
 		g.busyTime = now
 	}
 	g.moveDevices(now, health, peers)
+	g.channels.SetDiversion(g.diversion.updateTargets(now, lowestWriteDelay, peers))
 	g.reach.state.Store(&latencypb.GatewayState{
 		Url: g.runtime.URL, ChannelCount: uint32(g.channels.CountConnections()), WriteDelayNs: int64(highestWriteDelay),
-		HasCapacity: isReady && now.Sub(g.busyTime) > busyMemory, HasFailedRecently: g.faults.isInBackoff(now),
+		HasCapacity:         isReady && now.Sub(g.busyTime) > busyMemory && !g.diversion.hasLaggedRecently(now),
+		HasFailedRecently:   g.faults.isInBackoff(now),
 		UnavailableBackends: g.listUnavailableBackends(reportedFeedAge),
 	})
 	unavailable := g.listUnavailableBackends(unavailableFeedAge)

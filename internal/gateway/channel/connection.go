@@ -112,9 +112,7 @@ func (c *connection) openStreamLocked(id uint32, payload []byte) error {
 	c.streams[id] = stream
 	c.requestCount++
 	c.receivingCount++
-	if request := c.server.evacuation.Load(); request != nil {
-		c.sendGoAwayLocked(MinShedAge, *request)
-	}
+	c.moveIfShedLocked()
 	c.receiveBodyLocked(stream, nil)
 	c.dueTime.Store(min(c.dueTime.Load(), int64(c.lastReceiveTime+devicewire.BusyHeartbeatInterval)))
 	return nil

@@ -21,6 +21,7 @@ import (
 
 	"github.com/coder/websocket"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/devicewire"
@@ -77,7 +78,9 @@ type Server struct {
 	pushSlots *semaphore.Weighted
 	stalls    stallDetector
 	// evacuation is set while StartEvacuation runs.
-	evacuation atomic.Pointer[devicewire.GoAway]
+	evacuation       atomic.Pointer[devicewire.GoAway]
+	diversionURLs    atomic.Pointer[[]string]
+	diversionLimiter *rate.Limiter
 
 	acceptedCount, heartbeatCount, pushedBlockCount, idleWorkerCount atomic.Int64
 }
@@ -92,8 +95,9 @@ type heartbeatGroup struct {
 func NewServer(handler http.Handler, config Config) *Server {
 	server := &Server{
 		handler: handler, config: config, startTime: time.Now(), requests: make(chan *Stream), stopped: make(chan struct{}),
-		pushSlots: semaphore.NewWeighted(maxConcurrentPushes),
+		pushSlots: semaphore.NewWeighted(maxConcurrentPushes), diversionLimiter: rate.NewLimiter(drainRate, drainRate/10),
 	}
+	server.SetDiversion(nil)
 	for range max(1, runtime.GOMAXPROCS(0)/4) {
 		server.groups = append(server.groups, &heartbeatGroup{connections: map[*connection]struct{}{}})
 	}

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -50,6 +51,18 @@ func (s *Server) StartEvacuation(request devicewire.GoAway) {
 	}()
 }
 
+// SetDiversion makes requests move their devices to one of urls, at up to drainRate. The busiest devices therefore move first. Nil ends that.
+func (s *Server) SetDiversion(urls []string) { s.diversionURLs.Store(&urls) }
+
+// moveIfShedLocked follows the arrival of a request.
+func (c *connection) moveIfShedLocked() {
+	if request := c.server.evacuation.Load(); request != nil {
+		c.sendGoAwayLocked(MinShedAge, *request)
+	} else if urls := *c.server.diversionURLs.Load(); len(urls) > 0 && c.isShedableLocked(MinShedAge) && c.server.diversionLimiter.Allow() {
+		c.sendGoAwayLocked(MinShedAge, devicewire.GoAway{URL: urls[rand.IntN(len(urls))]})
+	}
+}
+
 // EstimateShedTime returns how long ShedAll takes to ask the devices.
 func (s *Server) EstimateShedTime() time.Duration {
 	return min(time.Duration(s.CountConnections())*time.Second/drainRate, maxDrainTime)
@@ -86,12 +99,15 @@ func (c *connection) sendGoAway(minAge time.Duration, request devicewire.GoAway)
 	return c.sendGoAwayLocked(minAge, request)
 }
 
+func (c *connection) isShedableLocked(minAge time.Duration) bool {
+	return c.server.readClock()-time.Duration(c.shedTime.Load()) >= minAge
+}
+
 func (c *connection) sendGoAwayLocked(minAge time.Duration, request devicewire.GoAway) (isSent bool) {
-	now := c.server.readClock()
-	if now-time.Duration(c.shedTime.Load()) < minAge {
+	if !c.isShedableLocked(minAge) {
 		return false
 	}
-	c.shedTime.Store(int64(now))
+	c.shedTime.Store(int64(c.server.readClock()))
 	c.server.GoAwayCount.Add(1)
 	c.queue.Control = request.AppendFrame(c.queue.Control)
 	c.flushLocked()
