@@ -74,7 +74,7 @@ var (
 	MinHedgeDelay = settings.Duration("storage.min_hedge_delay", 30*time.Millisecond,
 		"Lower bound of the adaptive delay after which a gateway bypasses a slow storage node.")
 	WriteTopology = settings.Enum("storage.write_topology",
-		"Whether storage nodes forward blocks (chain), the gateway sends all three copies (parallel), or it does so for small saves in a small cluster (automatic).",
+		"Whether storage nodes forward blocks (chain), the gateway sends all three copies (parallel), or it does so for small saves (automatic).",
 		TopologyAutomatic, TopologyChain, TopologyParallel)
 )
 

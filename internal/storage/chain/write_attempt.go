@@ -81,15 +81,12 @@ type writeAttempt struct {
 	headStatus      headStatus
 }
 
-// Beyond these limits requests rarely share a packet, so parallel writes would only move work to the gateway.
-const (
-	maxParallelBlockSize = 64 << 10
-	maxParallelNodeCount = 32
-)
+// maxParallelBlockSize bounds the gateway's extra bytes. Parallel writes take one round trip, and show at once which node is slow.
+const maxParallelBlockSize = 64 << 10
 
 func (a *writeAttempt) shouldUseChain(topology Topology, blockSize int) bool {
 	if topology == TopologyAutomatic {
-		return a.request.IsBulk || blockSize > maxParallelBlockSize || len(a.view.ringPositions) > maxParallelNodeCount
+		return a.request.IsBulk || blockSize > maxParallelBlockSize
 	}
 	return topology == TopologyChain
 }
