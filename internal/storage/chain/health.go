@@ -18,7 +18,9 @@ const (
 	// A node is avoided for latenessFactor times as long as its answer was overdue.
 	latenessFactor     = 10
 	maxLatenessBackoff = 5 * time.Second
-	maxHedgeDelay      = 2 * time.Second
+	// Reads prefer other members for slownessFactor times the latency of a slow request. Each gateway uses a node only a few times a second.
+	slownessFactor = 30
+	maxHedgeDelay  = 2 * time.Second
 	// minBulkHedgeDelay exceeds the time that credit lets a write spend in the queue of a saturated disk.
 	minBulkHedgeDelay = time.Second
 	// Bulk writes avoid a node only for its lateness beyond bulkLatenessMargin, because they cause some themselves.
@@ -38,6 +40,8 @@ type nodeHealth struct {
 	// dueTime is when the node becomes suspect unless it answers one of its bypassed requests.
 	dueTime                       atomic.Pointer[time.Time]
 	avoidUntil, avoidForBulkUntil expiry
+	// slowUntil makes reads prefer another member. That costs nothing, so unlike avoidUntil it needs no margin.
+	slowUntil expiry
 	// outage is nil unless the latest request failed with Unavailable.
 	outage  atomic.Pointer[outage]
 	credits [workclass.Count]nodeCredit
@@ -99,6 +103,20 @@ func (h *nodeHealth) isSuspectFor(class workclass.Class) bool {
 func (h *nodeHealth) avoidFor(duration time.Duration) {
 	h.avoidUntil.extend(duration)
 	h.avoidForBulkUntil.extend(duration)
+}
+
+// recordLatency notes an interactive request whose hedge was due after hedgeDelay.
+func (h *nodeHealth) recordLatency(latency, hedgeDelay time.Duration) {
+	if latency > hedgeDelay {
+		h.slowUntil.extend(min(slownessFactor*latency, maxLatenessBackoff))
+	}
+}
+
+func (h *nodeHealth) getReadCost() int {
+	if h.slowUntil.isPending() {
+		return 1
+	}
+	return 0
 }
 
 // recordBypass must be followed by recordLateReply with the same dueTime.

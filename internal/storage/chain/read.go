@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,11 +55,11 @@ func (c *Client) readBlock(ctx context.Context, request readRequest, shouldAskDo
 	return data, err
 }
 
-// orderForRead puts responsive nodes first, and among them the nearby members. The hash selects the
-// first member otherwise, so that each block occupies the page cache of one node in a site.
+// orderForRead puts responsive nodes first, and among their members those that were not slow, then the nearby ones.
+// The hash selects the first member otherwise, so that each block occupies the page cache of one node in a site.
 func (l *holderList) orderForRead(hash block.Hash, shouldIncludeDownNodes bool) []holder {
 	ordered := make([]holder, 0, len(l.holders))
-	responsiveCount := 0
+	responsiveCount, responsiveMemberCount := 0, 0
 	for index := range l.holders {
 		if index < placement.MemberCount {
 			index = (index + int(hash[block.HashSize-1])) % placement.MemberCount
@@ -73,7 +74,13 @@ func (l *holderList) orderForRead(hash block.Hash, shouldIncludeDownNodes bool) 
 		case candidate.IsUp() || shouldIncludeDownNodes && candidate.State != placement.Removed:
 			ordered = append(ordered, candidate)
 		}
+		if index < placement.MemberCount {
+			responsiveMemberCount = responsiveCount
+		}
 	}
+	slices.SortStableFunc(ordered[:responsiveMemberCount], func(a, b holder) int {
+		return cmp.Compare(a.health.getReadCost(), b.health.getReadCost())
+	})
 	return ordered
 }
 
@@ -103,6 +110,9 @@ func (c *Client) readFromHolders(ctx context.Context, request readRequest, holde
 			pool.Start(source.Address, request.method, encoded, func(body []byte, err error) {
 				c.readHedges.finishHedge(reservedBytes)
 				source.health.recordResult(startTime, err)
+				if class == workclass.Interactive {
+					source.health.recordLatency(time.Since(startTime), delay)
+				}
 				replies <- readReply{source, body, err, time.Since(startTime)}
 			})
 		}

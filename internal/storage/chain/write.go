@@ -88,8 +88,8 @@ func (c *Client) writeGroup(ctx context.Context, traffic *lane, writes []blockWr
 	defer func() { traffic.credit.release(credit, err == nil) }()
 	epoch = NoEpoch
 	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) error {
-		attempt := startWriteAttempt(view, traffic, writes)
-		err := attempt.wait(ctx, c.getHedgeDelay(traffic)+estimateDiskTime(credit.byteCount), deadline)
+		attempt := startWriteAttempt(view, traffic, writes, c.getHedgeDelay(traffic)+estimateDiskTime(credit.byteCount))
+		err := attempt.wait(ctx, deadline)
 		epoch, writes = min(epoch, attempt.epoch), attempt.listUnwritten()
 		return err
 	})

@@ -65,10 +65,11 @@ func (w *blockWrite) getCost(index int, class workclass.Class) int {
 // writeAttempt writes blocks under one map. Replies advance it on the connections' goroutines; the
 // caller wakes only at the end and for hedge rounds.
 type writeAttempt struct {
-	view      *clusterView
-	traffic   *lane
-	startTime time.Time
-	finished  chan struct{}
+	view       *clusterView
+	traffic    *lane
+	startTime  time.Time
+	hedgeDelay time.Duration
+	finished   chan struct{}
 
 	// Once every write is finished, no phase or result changes and no block's bytes are read.
 	mutex           sync.Mutex
@@ -92,9 +93,9 @@ func (a *writeAttempt) shouldUseChain(topology Topology, blockSize int) bool {
 }
 
 // startWriteAttempt takes ownership of writes. It keeps their confirmations if the partition version is unchanged.
-func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite) *writeAttempt {
+func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite, hedgeDelay time.Duration) *writeAttempt {
 	a := &writeAttempt{
-		view: view, traffic: traffic, startTime: time.Now(), finished: make(chan struct{}),
+		view: view, traffic: traffic, startTime: time.Now(), hedgeDelay: hedgeDelay, finished: make(chan struct{}),
 		writes: writes, unfinishedCount: len(writes), epoch: NoEpoch,
 	}
 	a.request.GcEpoch, a.request.IsBulk = view.GCEpoch, traffic.isBulk()
@@ -246,6 +247,9 @@ func (a *writeAttempt) handleDirectReply(write *blockWrite, index int, body []by
 	// Every write awaits another site. A hedge delay from nearby replies would make each of those late.
 	if err == nil && write.original.contains(index) && !write.list.holders[index].isNearby {
 		a.observeLatencyLocked(write)
+	}
+	if write.original.contains(index) && !a.traffic.isBulk() {
+		health.recordLatency(time.Since(a.startTime), a.hedgeDelay)
 	}
 	write.original &^= sender
 	write.inFlight &^= sender

@@ -23,8 +23,8 @@ const (
 )
 
 // wait runs hedge rounds until every write is finished, and returns nil if all are written.
-func (a *writeAttempt) wait(ctx context.Context, hedgeDelay time.Duration, deadline time.Time) error {
-	timer := time.NewTimer(hedgeDelay)
+func (a *writeAttempt) wait(ctx context.Context, deadline time.Time) error {
+	timer := time.NewTimer(a.hedgeDelay)
 	defer timer.Stop()
 	for round := 0; ; {
 		select {
@@ -37,13 +37,13 @@ func (a *writeAttempt) wait(ctx context.Context, hedgeDelay time.Duration, deadl
 		if time.Until(deadline) <= 0 && !a.isProgressing(deadline) {
 			return a.abort(errTimeout)
 		}
-		if round > 0 || !a.traffic.isBulk() || a.checkBulkStall(hedgeDelay) {
+		if round > 0 || !a.traffic.isBulk() || a.checkBulkStall() {
 			if round++; round == 1 {
 				a.view.client.hedgeCount.WithLabelValues("write").Inc()
 			}
 			a.runHedgeRound(round)
 		}
-		delay := min(hedgeDelay*time.Duration(max(round, 1))/2, maxHedgeDelay)
+		delay := min(a.hedgeDelay*time.Duration(max(round, 1))/2, maxHedgeDelay)
 		if remaining := time.Until(deadline); remaining > 0 {
 			delay = min(delay, remaining)
 		}
@@ -68,7 +68,7 @@ func (a *writeAttempt) isProgressing(deadline time.Time) bool {
 
 // checkBulkStall reports whether a node delays the attempt, as opposed to saturated disks or a saturated link.
 // If no other request shows which it is, it asks the head of a chain, and the next call uses the answer.
-func (a *writeAttempt) checkBulkStall(hedgeDelay time.Duration) bool {
+func (a *writeAttempt) checkBulkStall() bool {
 	currentMap := a.view.client.cluster.Map()
 	isFaulty := func(candidate holder) bool {
 		return !currentMap.IsUp(candidate.ID) || candidate.health.isSuspectFor(a.traffic.credit.class)
@@ -90,7 +90,7 @@ func (a *writeAttempt) checkBulkStall(hedgeDelay time.Duration) bool {
 		return false
 	case credit.isOvertaken(a.startTime):
 		return true
-	case credit.getSilence() < hedgeDelay:
+	case credit.getSilence() < a.hedgeDelay:
 		a.headStatus = headNotAsked
 		return false
 	case a.headStatus == headAsked || pending.phase != phaseChain:
