@@ -50,9 +50,9 @@ func (m *Meter) GetInterval(busyInterval time.Duration) time.Duration {
 		return 2 * busyInterval
 	case load >= 1:
 		return busyInterval
-	case load >= 0.8:
+	case load >= 0.3:
 		return busyInterval / 2
-	case load >= 0.6:
+	case load >= 0.15:
 		return busyInterval / 4
 	default:
 		return 0

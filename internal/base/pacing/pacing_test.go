@@ -20,12 +20,12 @@ func TestIntervalFollowsTheRateInBothDirections(t *testing.T) {
 			}
 			return interval
 		}
-		require.Zero(t, measureInterval(500))
-		require.Equal(t, busyInterval/4, measureInterval(700))
+		require.Zero(t, measureInterval(100))
+		require.Equal(t, busyInterval/4, measureInterval(200))
 		require.Equal(t, 2*busyInterval, measureInterval(5000))
 		require.Equal(t, busyInterval, measureInterval(1500))
 		require.Equal(t, busyInterval/2, measureInterval(900))
-		time.Sleep(time.Second)
+		time.Sleep(2 * time.Second)
 		require.Zero(t, meter.GetInterval(busyInterval))
 	})
 }
