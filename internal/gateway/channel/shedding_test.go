@@ -10,6 +10,16 @@ import (
 )
 
 func TestRequestAtAnEvacuatingGatewayIsAnsweredWithOneGoAway(t *testing.T) {
+	expected := devicewire.GoAway{IsUrgent: true}
+	requireOneGoAway(t, expected, func(channels *Server) { channels.evacuation.Store(&expected) })
+}
+
+func TestRequestAtADivertingGatewayIsAnsweredWithTheURLOfAFasterPeer(t *testing.T) {
+	const url = "https://faster.example"
+	requireOneGoAway(t, devicewire.GoAway{URL: url}, func(channels *Server) { channels.SetDiversion([]string{url}) })
+}
+
+func requireOneGoAway(t *testing.T, expected devicewire.GoAway, startShedding func(*Server)) {
 	channels, conn := openTestChannel(t)
 	reader := devicewire.NewReader(conn)
 	readFrame := func() (devicewire.Kind, []byte) {
@@ -22,7 +32,7 @@ func TestRequestAtAnEvacuatingGatewayIsAnsweredWithOneGoAway(t *testing.T) {
 	require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, encodeOpen(1, 0)))
 	readFrame() // The heartbeat shows that the channel is registered.
 	channels.listConnections()[0].shedTime.Add(-int64(MinShedAge))
-	channels.evacuation.Store(&devicewire.GoAway{IsUrgent: true})
+	startShedding(channels)
 
 	require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, append(encodeOpen(2, 0), encodeOpen(3, 0)...)))
 	kind, payload := readFrame()
@@ -30,7 +40,7 @@ func TestRequestAtAnEvacuatingGatewayIsAnsweredWithOneGoAway(t *testing.T) {
 		kind, payload = readFrame()
 	}
 	require.Equal(t, devicewire.KindGoAway, kind)
-	require.Equal(t, devicewire.GoAway{IsUrgent: true}, devicewire.ParseGoAway(payload))
+	require.Equal(t, expected, devicewire.ParseGoAway(payload))
 	kind, _ = readFrame()
 	require.Equal(t, devicewire.KindHeartbeat, kind)
 }
