@@ -106,8 +106,8 @@ func (p *Planner) Update(clusterMap *clustermap.Map, now time.Time, intervals In
 		return nil
 	}
 	nodeSeed := uint64(crc32.ChecksumIEEE([]byte(p.nodeID)))
-	if clusterMap != p.clusterMap || isPeriodDue(p.updateTime, now, intervals.Reconcile, nodeSeed) {
-		obsolete = p.applyMap(clusterMap)
+	if isDue := isPeriodDue(p.updateTime, now, intervals.Reconcile, nodeSeed); isDue || clusterMap != p.clusterMap {
+		obsolete = p.applyMap(clusterMap, isDue)
 	}
 	for _, state := range p.byUrgency {
 		entry := state.entry
@@ -135,20 +135,30 @@ func isPeriodDue(previous, now time.Time, interval time.Duration, seed uint64) b
 	return (uint64(previous.UnixNano())+offset)/uint64(interval) != (uint64(now.UnixNano())+offset)/uint64(interval)
 }
 
-func (p *Planner) applyMap(clusterMap *clustermap.Map) (obsolete []Task) {
+// applyMap looks for new partitions only among the changed entries, unless the nodes have changed or isFullScanDue.
+// A repair makes several maps a second, in which most entries are neither changed nor this node's.
+func (p *Planner) applyMap(clusterMap *clustermap.Map, isFullScanDue bool) (obsolete []Task) {
 	hasSameNodes := p.clusterMap != nil && maps.Equal(p.clusterMap.Nodes, clusterMap.Nodes)
+	var scanned placement.Table
+	if hasSameNodes && !isFullScanDue {
+		scanned = p.clusterMap.Table
+	}
 	p.clusterMap = clusterMap
-	p.byUrgency = p.byUrgency[:0]
-	for _, entry := range clusterMap.Table {
-		state := p.states[entry.ID]
-		if state == nil {
-			// An old disk or a write that was refused after its fsync leaves blocks on other nodes too.
-			if !entry.IsHolder(p.nodeID) && !entry.IsIncoming(p.nodeID) && p.countBlocks(entry.ID) == 0 {
-				continue
-			}
-			state = &partitionState{}
-			p.states[entry.ID] = state
+	for index, entry := range clusterMap.Table {
+		if index < len(scanned) && entry == scanned[index] || p.states[entry.ID] != nil {
+			continue
 		}
+		// An old disk or a write that was refused after its fsync leaves blocks on other nodes too.
+		if entry.IsHolder(p.nodeID) || entry.IsIncoming(p.nodeID) || p.countBlocks(entry.ID) > 0 {
+			p.states[entry.ID] = &partitionState{}
+		}
+	}
+	p.byUrgency = p.byUrgency[:0]
+	for _, id := range slices.Sorted(maps.Keys(p.states)) {
+		if int(id) >= len(clusterMap.Table) {
+			break
+		}
+		state, entry := p.states[id], clusterMap.Table[id]
 		if (state.entry != entry || !hasSameNodes) && p.applyEntry(state, entry) && state.running != nil {
 			state.isObsolete = true
 			obsolete = append(obsolete, *state.running)

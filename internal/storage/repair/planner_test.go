@@ -75,3 +75,20 @@ func TestOnlyNonMembersWithBlocksHandOff(t *testing.T) {
 		require.Equal(t, []Task{{HandOff, 0}}, newTestPlanner(nodeID, newTestMap(1), 1).StartTasks(startTime))
 	}
 }
+
+func TestNewMapCostsNothingForUnchangedPartitionsOfOtherNodes(t *testing.T) {
+	clusterMap, callCount := newTestMap(100), 0
+	for _, entry := range clusterMap.Table {
+		entry.Standbys = nil
+	}
+	planner := NewPlanner("d", func(placement.PartitionID) int { callCount++; return 0 })
+	planner.Update(clusterMap, startTime, Intervals{})
+
+	next := *clusterMap
+	next.Table = slices.Clone(next.Table)
+	next.Table[7] = new(*next.Table[7])
+	next.Table[7].Members, callCount = []string{"a", "b", "d"}, 0
+	planner.Update(&next, startTime, Intervals{})
+	require.Zero(t, callCount)
+	require.Equal(t, []Task{{Survey, 7}}, planner.StartTasks(startTime))
+}
