@@ -17,6 +17,7 @@ import (
 )
 
 var accessScenarios = map[string]scenario{
+	"UnprivilegedUser":        testUnprivilegedUser,
 	"Viewer":                  testViewer,
 	"ServerLock":              testServerLock,
 	"EndedMembership":         testEndedMembership,

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -21,19 +22,20 @@ import (
 )
 
 var fileScenarios = map[string]scenario{
-	"BrowseReadAndSave":           testBrowseReadAndSave,
-	"Posix":                       testPosix,
-	"RemoteChangesReachTheKernel": testRemoteChangesReachTheKernel,
-	"OpenFileKeepsItsContent":     testOpenFileKeepsItsContent,
-	"WritesHydrateWholly":         testWritesHydrateWholly,
-	"OfflineChangesOfStubs":       testOfflineChangesOfStubs,
-	"Mappings":                    testMappings,
-	"LocksSpanHydration":          testLocksSpanHydration,
-	"AttributesAndSymlinks":       testAttributesAndSymlinks,
-	"UnlistedDirectories":         testUnlistedDirectories,
-	"LargeDirectories":            testLargeDirectories,
-	"MoveBetweenNamespaces":       testMoveBetweenNamespaces,
-	"WorkingDirectoryIsMoved":     testWorkingDirectoryIsMoved,
+	"BrowseReadAndSave":            testBrowseReadAndSave,
+	"Posix":                        testPosix,
+	"RemoteChangesReachTheKernel":  testRemoteChangesReachTheKernel,
+	"OpenFileKeepsItsContent":      testOpenFileKeepsItsContent,
+	"WritesHydrateWholly":          testWritesHydrateWholly,
+	"OfflineChangesOfStubs":        testOfflineChangesOfStubs,
+	"Mappings":                     testMappings,
+	"LocksSpanHydration":           testLocksSpanHydration,
+	"AttributesAndSymlinks":        testAttributesAndSymlinks,
+	"UnlistedDirectories":          testUnlistedDirectories,
+	"LargeDirectories":             testLargeDirectories,
+	"MoveBetweenNamespaces":        testMoveBetweenNamespaces,
+	"WorkingDirectoryIsMoved":      testWorkingDirectoryIsMoved,
+	"NewFileOutlivesItsDescriptor": testNewFileOutlivesItsDescriptor,
 }
 
 func (d *device) requireStub(path string) {
@@ -236,6 +238,30 @@ func testMappings(t *testing.T, ana, ben *device) {
 	require.NoError(t, unix.Munmap(mapping))
 	ana.waitUntilSynced()
 	ben.requireRemoteFiles(map[string]string{"read": original, "written": original[:5000] + "mapped" + original[5006:]})
+}
+
+// testNewFileOutlivesItsDescriptor uses passthrough where the drive can.
+func testNewFileOutlivesItsDescriptor(t *testing.T, ana, ben *device) {
+	const size = 8192
+	ana.startDrive()
+	requireCoherentWrites(ana)
+	var mappings [2][]byte
+	for index := range mappings {
+		file := ana.openFile("shared", os.O_RDWR|os.O_CREATE)
+		require.NoError(t, file.Truncate(size))
+		mappings[index] = mapFile(t, file, size, unix.PROT_READ|unix.PROT_WRITE)
+		require.NoError(t, file.Close())
+		ana.getStatus()
+	}
+	copy(mappings[0], "first")
+	copy(mappings[1][5:], "second")
+	for _, mapping := range mappings {
+		require.Equal(t, "firstsecond", string(mapping[:11]))
+		require.NoError(t, unix.Munmap(mapping))
+	}
+	testcluster.WaitUntil(t, "the file is uploaded without a request for the status", func() bool {
+		return strings.HasPrefix(ben.readRemoteFiles()["shared"], "firstsecond")
+	})
 }
 
 func testLocksSpanHydration(t *testing.T, ana, ben *device) {

@@ -92,13 +92,15 @@ type device struct {
 	link                                   *link
 	process                                *exec.Cmd
 	logPath                                string
+	// prepareCommand adjusts each command and script of the device before it starts.
+	prepareCommand func(*exec.Cmd)
 }
 
 func createDevices(t *testing.T, cluster *testcluster.Cluster, userSuffix string) (ana, ben *device) {
 	createDevice := func(user string) *device {
 		home, err := filepath.EvalSymlinks(t.TempDir())
 		require.NoError(t, err)
-		d := &device{t: t, cluster: cluster, user: fmt.Sprintf("%s-%.50s", user, userSuffix), home: home, link: startLink(t, cluster.Gateways[0])}
+		d := &device{t: t, cluster: cluster, user: fmt.Sprintf("%s-%.50s", user, userSuffix), home: home, prepareCommand: func(*exec.Cmd) {}, link: startLink(t, cluster.Gateways[0])}
 		d.mountpoint, d.cacheDirectory, d.logPath = filepath.Join(home, "my drive"), filepath.Join(home, "cache"), filepath.Join(home, "log")
 		d.Device, d.root = cluster.CreateDevice(d.user, "laptop"), filepath.Join(d.mountpoint, "project")
 		t.Cleanup(d.cleanUp)
@@ -124,6 +126,7 @@ func (d *device) cleanUp() {
 func (d *device) newCommand(arguments ...string) *exec.Cmd {
 	command := d.cluster.NewCommand(d.Token, arguments...)
 	command.Env = append(command.Env, "TESSERA_URL="+d.link.url, "XDG_CACHE_HOME="+d.home, "TMPDIR="+d.home, "GORACE=atexit_sleep_ms=0")
+	d.prepareCommand(command)
 	return command
 }
 
@@ -168,6 +171,7 @@ func (d *device) runShell(script string) string {
 	// Go changes the directory of a child while the parent thread is suspended, so the shell does that.
 	command := exec.Command("sh", "-ec", `cd "$0"; `+script, d.root)
 	command.Env = append(os.Environ(), "HOME="+d.home)
+	d.prepareCommand(command)
 	output, err := command.CombinedOutput()
 	require.NoError(d.t, err, "%s", output)
 	return string(output)

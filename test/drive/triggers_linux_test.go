@@ -160,13 +160,15 @@ func testStopWithOpenFiles(t *testing.T, ana, ben *device) {
 	ana.startDrive()
 	ana.openFile("truncated", os.O_RDONLY)
 	ana.writeFile("truncated", anaVersion)
-	_, err := ana.openFile("created", os.O_WRONLY|os.O_CREATE).WriteString(anaVersion)
+	created := ana.openFile("created", os.O_WRONLY|os.O_CREATE)
+	_, err := created.WriteString(anaVersion)
 	require.NoError(t, err)
 	mapping := mapFile(t, ana.openFile("mapped", os.O_RDWR), len(baseVersion), unix.PROT_READ|unix.PROT_WRITE)
 	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
 	copy(mapping, "dirty page")
 	ana.stopDrive()
 	require.Empty(t, listNames(t, ana.mountpoint))
+	_ = created.Close() // With passthrough it would keep the file open, and its upload waiting.
 
 	ana.startDrive()
 	ana.waitUntilSynced()

@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"errors"
-	"io/fs"
 	"syscall"
 	"time"
 
@@ -21,6 +20,14 @@ const (
 )
 
 var fileTypes = map[localfs.Kind]uint32{localfs.KindFile: unix.S_IFREG, localfs.KindDirectory: unix.S_IFDIR, localfs.KindSymlink: unix.S_IFLNK}
+
+// getBackingPermissions keeps the access without which this process could not recognize a stub, or fill a directory.
+func getBackingPermissions(mode uint32, kind localfs.Kind) uint32 {
+	if kind == localfs.KindDirectory {
+		return mode&0o777 | 0o700
+	}
+	return mode&0o777 | 0o400
+}
 
 // fillAttributes reports every byte as allocated, because archivers take a file without blocks for zeros.
 func (f *Filesystem) fillAttributes(out *fuse.Attr, target *node, info localfs.Info) {
@@ -99,7 +106,7 @@ func (v *Volume) setAttributes(target *node, in *fuse.SetAttrIn) error {
 	defer v.pathLock.RUnlock()
 	setAtPath := func(path string, flags int) (err error) {
 		if mode, isSet := in.GetMode(); isSet && !target.isRoot() && target.kind != localfs.KindSymlink {
-			err = unix.Fchmodat(v.descriptor, path, mode&uint32(fs.ModePerm), 0)
+			err = unix.Fchmodat(v.descriptor, path, getBackingPermissions(mode, target.kind), 0)
 		}
 		times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Sec: int64(in.Mtime), Nsec: int64(in.Mtimensec)}}
 		if in.Valid&fuse.FATTR_MTIME_NOW != 0 {

@@ -101,7 +101,9 @@ func (f *Filesystem) serveCreation(interrupt <-chan struct{}, header *fuse.InHea
 
 // Mkdir implements fuse.RawFileSystem.
 func (f *Filesystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.serveCreation(interrupt, &in.InHeader, name, out, func(root int, path string) error { return unix.Mkdirat(root, path, in.Mode&0o777) })
+	return f.serveCreation(interrupt, &in.InHeader, name, out, func(root int, path string) error {
+		return unix.Mkdirat(root, path, getBackingPermissions(in.Mode, localfs.KindDirectory))
+	})
 }
 
 // Mknod implements fuse.RawFileSystem. It refuses devices, pipes and sockets, which sync does not store.
@@ -109,7 +111,9 @@ func (f *Filesystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name str
 	if in.Mode&unix.S_IFMT != unix.S_IFREG {
 		return fuse.EPERM
 	}
-	return f.serveCreation(interrupt, &in.InHeader, name, out, func(root int, path string) error { return unix.Mknodat(root, path, unix.S_IFREG|in.Mode&0o777, 0) })
+	return f.serveCreation(interrupt, &in.InHeader, name, out, func(root int, path string) error {
+		return unix.Mknodat(root, path, unix.S_IFREG|getBackingPermissions(in.Mode, localfs.KindFile), 0)
+	})
 }
 
 // Symlink implements fuse.RawFileSystem.

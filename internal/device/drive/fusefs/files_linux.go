@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -26,6 +27,8 @@ type handle struct {
 	placeholder *localfs.Placeholder
 	reader      *readcache.Reader
 	isStub      atomic.Bool
+	// pollTimer is set for a writer in passthroughMode. ioState.mutex guards it.
+	pollTimer *time.Timer
 	// releases keep the engine running.
 	releases []func()
 	// isReadReported means that the engine has an event for the reads of this handle.
@@ -152,7 +155,7 @@ func (v *Volume) openFile(request *requestContext, target *node, flags int, out 
 		v.reportRead(opened)
 	}
 	opened.releases, request.releases = request.releases, nil
-	out.Fh, out.OpenFlags = opened.id, fuse.FOPEN_KEEP_CACHE|v.filesystem.getStreamingFlags(opened)
+	v.filesystem.selectIOMode(opened, isTruncating, out)
 	return nil
 }
 
@@ -177,24 +180,27 @@ func (f *Filesystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	volume, opened := parent.volume, &handle{accessMode: int(in.Flags) & unix.O_ACCMODE, descriptor: -1}
 	opened.isReadReported.Store(true)
 	err := volume.createEntry(request, location{parent, name}, &out.EntryOut, func(path string) (err error) {
-		opened.descriptor, err = volume.openPath(path, opened.accessMode|unix.O_CREAT|unix.O_EXCL, in.Mode&0o777)
+		opened.descriptor, err = volume.openPath(path, opened.accessMode|unix.O_CREAT|unix.O_EXCL, getBackingPermissions(in.Mode, localfs.KindFile))
 		return err
 	}, func(created *node) {
 		opened.node, opened.releases, request.releases = created, request.releases, nil
 		volume.addHandleLocked(opened)
 	})
-	if err != nil && opened.descriptor >= 0 {
+	if err == nil {
+		opened.node.mayBeCached.Store(true)
+		f.selectIOMode(opened, true, &out.OpenOut)
+	} else if opened.descriptor >= 0 {
 		_ = unix.Close(opened.descriptor)
 	} else if errors.Is(err, syscall.EEXIST) && in.Flags&unix.O_EXCL == 0 {
 		err = syscall.ESTALE // The engine has created the file since the lookup. The kernel repeats that, and opens the file.
 	}
-	out.Fh, out.OpenFlags = opened.id, fuse.FOPEN_KEEP_CACHE
 	return f.finishRequest(request, err)
 }
 
 // Release implements fuse.RawFileSystem.
 func (f *Filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	opened := f.table.getHandle(in.Fh)
+	f.endIOMode(opened)
 	opened.node.volume.closeHandle(opened)
 }
 

@@ -47,7 +47,9 @@ type Filesystem struct {
 	// canMapDirectFiles means that the kernel, from Linux 6.6 on, maps files that bypass its page cache.
 	canMapDirectFiles bool
 	// isDetached is set when Serve unmounts, after it has written the dirty pages.
-	isDetached atomic.Bool
+	isDetached       atomic.Bool
+	lacksPassthrough atomic.Bool
+	server           *fuse.Server
 
 	lastDirectoryHandleID atomic.Uint64
 	directoryHandles      sync.Map
@@ -66,7 +68,7 @@ func New(catalog Catalog, cache *readcache.Cache, cacheDirectory string, logger 
 func (f *Filesystem) Serve(ctx context.Context, mountpoint string, onMounted func()) error {
 	f.ctx = ctx
 	server, err := fuse.NewServer(f, mountpoint, &fuse.MountOptions{
-		FsName: mountName, Name: mountName, Logger: slog.NewLogLogger(f.logger.Handler(), slog.LevelWarn), DisableXAttrs: true,
+		FsName: mountName, Name: mountName, Logger: slog.NewLogLogger(f.logger.Handler(), slog.LevelWarn), DisableXAttrs: true, DisableSplice: true,
 		MaxWrite: maxRequestSize, MaxBackground: maxBackgroundCount, ExplicitDataCacheControl: true,
 		// With CAP_HANDLE_KILLPRIV_V2 the kernel asks for no attributes before a write. No file here is setuid.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
@@ -74,6 +76,8 @@ func (f *Filesystem) Serve(ctx context.Context, mountpoint string, onMounted fun
 	if err != nil {
 		return fmt.Errorf("mount %s, which needs /dev/fuse and the package fuse3: %w", mountpoint, err)
 	}
+	f.server = server
+	f.lacksPassthrough.Store(server.KernelSettings().Flags64()&fuse.CAP_PASSTHROUGH == 0)
 	f.canMapDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	servingContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {

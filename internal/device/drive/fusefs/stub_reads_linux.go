@@ -38,16 +38,16 @@ func (r borrowedResult) Done() { r.release() }
 func (f *Filesystem) readStub(interrupt <-chan struct{}, in *fuse.ReadIn, opened *handle, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	request, offset := f.startRequest(interrupt, &in.InHeader), int64(in.Offset)
 	buffer = buffer[:max(0, min(int64(len(buffer)), opened.placeholder.Size-offset))]
-	var failure error
 	if len(buffer) > 0 {
 		if data, release := opened.reader.BorrowRange(offset, len(buffer)); data != nil {
 			return borrowedResult{fuse.ReadResultData(data), data, release}, f.finishRequest(request, nil)
 		}
 		if length, err := opened.reader.ReadAt(request, buffer, offset); length < len(buffer) {
-			failure, buffer = remoteError{cmp.Or(err, io.ErrUnexpectedEOF)}, nil
+			// The result must be nil: without splicing, go-fuse replaces the status by that of any result.
+			return nil, f.finishRequest(request, remoteError{cmp.Or(err, io.ErrUnexpectedEOF)})
 		}
 	}
-	return fuse.ReadResultData(buffer), f.finishRequest(request, failure)
+	return fuse.ReadResultData(buffer), f.finishRequest(request, nil)
 }
 
 func convertPlaceholder(placeholder localfs.Placeholder) readcache.Content {
