@@ -124,8 +124,8 @@ func (f *syncFlags) openDirectory(ctx context.Context, namespace, givenPath stri
 	if err != nil {
 		return directory, err
 	}
-	if location, isOnDrive := drive.FindLocation(path); isOnDrive {
-		return directory, newUsageError("%s is on the drive at %s, which is synced already", path, location.Mountpoint)
+	if mountpoint := drive.FindOverlappingDrive(path); mountpoint != "" {
+		return directory, newUsageError("%s overlaps the drive at %s, which is synced already", path, mountpoint)
 	}
 	binding, err := syncer.ReadBinding(path)
 	isBound := err == nil

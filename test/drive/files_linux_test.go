@@ -235,9 +235,12 @@ func testMappings(t *testing.T, ana, ben *device) {
 	mapping = mapFile(t, file, len(original), unix.PROT_READ|unix.PROT_WRITE)
 	require.NoError(t, file.Close())
 	copy(mapping[5000:], "mapped")
+	ana.waitUntilSynced()
+	require.Equal(t, "mapped", ben.readRemoteFiles()["written"][5000:5006], "the status covers dirty pages")
+	copy(mapping[5000:], "MAPPED")
 	require.NoError(t, unix.Munmap(mapping))
 	ana.waitUntilSynced()
-	ben.requireRemoteFiles(map[string]string{"read": original, "written": original[:5000] + "mapped" + original[5006:]})
+	ben.requireRemoteFiles(map[string]string{"read": original, "written": original[:5000] + "MAPPED" + original[5006:]})
 }
 
 // testNewFileOutlivesItsDescriptor uses passthrough where the drive can.

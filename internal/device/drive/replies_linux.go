@@ -27,6 +27,7 @@ func (d *drive) handleRequest(ctx context.Context, request ipc.Request) status.R
 	if !isPinRequest && !slices.Contains([]ipc.Request{ipc.GetStatus, ipc.FinishVerification, ipc.ConfirmDeletions, ipc.RestoreDeletions}, command) {
 		return newRefusal(fmt.Errorf("a drive does not support the request %q", command))
 	}
+	d.filesystem.FlushMappings()
 	var report status.Report
 	switch target := d.catalog.getNamespaces()[name]; {
 	case name == "" && isPinRequest:

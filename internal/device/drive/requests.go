@@ -42,6 +42,17 @@ func FindLocation(path string) (location Location, isFound bool) {
 	return location, false
 }
 
+// FindOverlappingDrive returns the mount point of a drive above, at or beneath path, a result of syncer.ResolvePath, or "" if there is none.
+func FindOverlappingDrive(path string) string {
+	mountpoints, _ := listMountpoints() // Without /proc, no drive can be mounted.
+	for _, mountpoint := range mountpoints {
+		if syncer.ContainsPath(mountpoint, path) || syncer.ContainsPath(path, mountpoint) {
+			return mountpoint
+		}
+	}
+	return ""
+}
+
 // SplitPath returns the name of the namespace, and the path in it, which is "." for its root.
 func (l Location) SplitPath() (name, path string) {
 	name, path, hasPath := strings.Cut(l.Path, "/")

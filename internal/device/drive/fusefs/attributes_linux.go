@@ -17,6 +17,8 @@ const (
 	// cacheTimeout is how long the kernel keeps entries and attributes. Changes by the engine invalidate them at once.
 	cacheTimeout = time.Minute
 	sectorSize   = 512
+	// stubBufferSize is the st_blksize of a stub. Buffered readers, such as Python's, fetch that much for the smallest read.
+	stubBufferSize = 64 << 10
 )
 
 var fileTypes = map[localfs.Kind]uint32{localfs.KindFile: unix.S_IFREG, localfs.KindDirectory: unix.S_IFDIR, localfs.KindSymlink: unix.S_IFLNK}
@@ -37,6 +39,8 @@ func (f *Filesystem) fillAttributes(out *fuse.Attr, target *node, info localfs.I
 	}
 	if target.kind != localfs.KindFile {
 		out.Nlink, out.Blksize = 1, 0 // A count of 1 tells find that the number of subdirectories is unknown.
+	} else if info.Placeholder != nil {
+		out.Blksize = stubBufferSize
 	}
 	modifiedTime, changeTime := time.Unix(0, info.ModifiedTime), time.Unix(0, info.ChangeTime)
 	out.SetTimes(&modifiedTime, &modifiedTime, &changeTime)

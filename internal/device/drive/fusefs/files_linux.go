@@ -43,12 +43,13 @@ func (h *handle) getDescriptorPath() string { return fmt.Sprint("/proc/self/fd/"
 func (h *handle) stat() (localfs.Info, error) {
 	var stat unix.Stat_t
 	err := unix.Fstat(h.descriptor, &stat)
-	if h.isStub.Load() {
-		stat.Size = h.placeholder.Size
-	}
-	return localfs.Info{
+	info := localfs.Info{
 		Permissions: fs.FileMode(stat.Mode).Perm(), Size: stat.Size, LinkCount: uint32(stat.Nlink), ModifiedTime: stat.Mtim.Nano(), ChangeTime: stat.Ctim.Nano(),
-	}, err
+	}
+	if h.isStub.Load() {
+		info.Size, info.Placeholder = h.placeholder.Size, h.placeholder
+	}
+	return info, err
 }
 
 // openPath repeats an open that a signal interrupts while it waits for a lease of the engine.

@@ -306,12 +306,12 @@ func (t *nodeTable) isDeleted(target *node) bool {
 	return target.remains != nil && len(target.locations) == 0
 }
 
-// listWritableNodes returns the IDs of the files that are open for writing.
-func (t *nodeTable) listWritableNodes() (ids []uint64) {
+// listMappableNodes returns the IDs of the files that may have a writable mapping.
+func (t *nodeTable) listMappableNodes() (ids []uint64) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, opened := range t.handles {
-		if opened.isWritable() {
+		if opened.accessMode == syscall.O_RDWR {
 			ids = append(ids, opened.node.id)
 		}
 	}

@@ -97,8 +97,13 @@ func (f *Filesystem) Serve(ctx context.Context, mountpoint string, onMounted fun
 	// The mount is detached even while files are open. A service outlasts it, and no engine would learn of later writes, so those fail.
 	defer f.isDetached.Store(true)
 	err = detachMount(mountpoint)
-	for _, id := range f.table.listWritableNodes() {
-		server.InodeNotify(id, 0, 0) // The kernel writes the dirty pages of mappings before it drops them.
-	}
+	f.FlushMappings()
 	return err
+}
+
+// FlushMappings puts into the backing directories what processes have written through mappings. The drive must have been mounted.
+func (f *Filesystem) FlushMappings() {
+	for _, id := range f.table.listMappableNodes() {
+		f.server.InodeNotify(id, 0, 0) // The kernel writes dirty pages before it drops them.
+	}
 }
