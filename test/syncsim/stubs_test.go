@@ -440,3 +440,17 @@ func TestStubThatTakesThePathOfAFileInAJobBlocksNothing(t *testing.T) {
 		require.Equal(t, ben.takeSnapshot("."), w.requireConvergence())
 	})
 }
+
+func TestStubsUnderAFormerKeyAreNotUploaded(t *testing.T) {
+	w, _, _, ben := startWithDrive(t, 0, snapshot{"clip": "clip"})
+	backup, err := ben.disk.FS.ReadFile("clip")
+	require.NoError(t, err)
+	ben.stopClient()
+	require.NoError(t, ben.disk.FS.RemoveFile(stub.Directory+"/key"))
+	ben.cutPower(0)
+	ben.getStubs()
+	require.NoError(t, ben.disk.FS.WriteFile("clip", backup))
+	require.NoError(t, ben.disk.FS.WriteFile("restored", backup))
+	ben.startClient()
+	require.Equal(t, snapshot{"clip": "clip", "restored": "clip"}, w.requireConvergence())
+}

@@ -62,6 +62,14 @@ func decodeWithoutKey(data []byte) *localfs.Placeholder {
 	return &placeholder
 }
 
+// DecodeForeignStub returns nil unless data is a stub of this namespace under some key.
+func (f *Filesystem) DecodeForeignStub(data []byte) *localfs.Placeholder {
+	if placeholder := decodeWithoutKey(data); placeholder != nil && placeholder.Namespace == f.namespace {
+		return placeholder
+	}
+	return nil
+}
+
 // IsDamagedStub reports whether data, which has replaced a stub without a record, is a part of a stub or zeros.
 func (f *Filesystem) IsDamagedStub(data []byte) bool {
 	if len(data) > Size {

@@ -76,8 +76,8 @@ func (f *Filesystem) recoverKey(directoryPath string) error {
 
 func (f *Filesystem) renewStub(stubPath string, current localfs.Info) error {
 	data, err := readFile(f.Filesystem, stubPath)
-	placeholder := decodeWithoutKey(data)
-	if err != nil || placeholder == nil || placeholder.Namespace != f.namespace {
+	placeholder := f.DecodeForeignStub(data)
+	if err != nil || placeholder == nil {
 		return err
 	}
 	staged := f.newStaged(*placeholder)

@@ -57,6 +57,8 @@ type Scanner struct {
 	// linkCounts has the last scanned number of names of each file that has several or has vanished, by identity.
 	linkCounts map[uint64]uint32
 	hasScanned bool
+	// foreignStubs is the next result of TakeForeignStubs.
+	foreignStubs []*tree.Node
 	// problems holds the entries that scans omit, by parent and name.
 	problems map[*tree.Node]map[string]error
 	// omittedPaths caches the results of FindOmittedPath, by identity.

@@ -40,7 +40,16 @@ func (s *Scanner) trackStub(node *tree.Node, info localfs.Info) {
 	if isUnrecorded := (isStub || wasStub) && !isUnchanged && !isAbsenceRecorded && s.GetRecordedChange(node) == 0; isUnrecorded || node.Local == nil {
 		node.SetFlag(tree.Unrecorded, isUnrecorded)
 	}
+	if !s.hasScanned && !isStub && node.Synced == nil && info.Size == stub.Size {
+		s.foreignStubs = append(s.foreignStubs, node)
+	}
 	if node.SetPlaceholder(info.Placeholder); isStub != wasStub {
 		s.trees.MarkChanged(node)
 	}
+}
+
+// TakeForeignStubs returns the unknown files of the first scan that may be stubs under another key, as after a restore of the directory.
+func (s *Scanner) TakeForeignStubs() (nodes []*tree.Node) {
+	nodes, s.foreignStubs = s.foreignStubs, nil
+	return nodes
 }

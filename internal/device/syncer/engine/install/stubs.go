@@ -113,19 +113,38 @@ func (w *Writer) readPlaceholder(node *tree.Node) *localfs.Placeholder {
 // RepairStubs follows each scan. It replaces what remains of damaged stubs at once, also offline, because the drive would serve those bytes.
 // If the synced content is no longer current, reads fail until its successor is installed.
 func (w *Writer) RepairStubs() {
+	if w.Store.IsReadOnly {
+		return
+	}
 	for _, node := range w.Storage.TakeReplacedStubs() {
-		if isDamaged, _ := w.isDamagedStub(node); !isDamaged || node.Synced == nil {
+		if isDamaged, _ := w.isDamagedStub(node); isDamaged && node.Synced != nil { // Otherwise DistrustChange removes it.
+			w.rewriteStub(node, w.Storage.DescribeSyncedContent(node), node.Synced.ModifiedTime)
+		}
+	}
+	for _, node := range w.Scanner.TakeForeignStubs() {
+		if node.Local == nil {
 			continue
 		}
-		targetPath := node.GetPath(tree.Local)
-		staged, err := w.Storage.Stubs.StageStub(w.Storage.DescribeSyncedContent(node), node.Synced.ModifiedTime, targetPath)
-		if err == nil {
-			w.Store.MarkUnsynced(node.Local.Parent)
-			w.Inbox.RequestScan(targetPath, false)
-			// After a failure, DistrustChange removes the file.
-			_ = w.Storage.Stubs.ReplaceInPlace(staged.Path, targetPath, node.Fingerprint, func() error { return w.Filesystem.Exchange(staged.Path, targetPath) })
+		data, _ := w.Volumes.ReadLocalFile(node) // Its hash reports the error.
+		if placeholder := w.Storage.Stubs.DecodeForeignStub(data); placeholder != nil {
+			w.rewriteStub(node, *placeholder, node.Local.ModifiedTime)
 		}
-		staged.Discard()
+	}
+}
+
+// rewriteStub needs no job, and leaves the trees to a scan.
+func (w *Writer) rewriteStub(node *tree.Node, placeholder localfs.Placeholder, modifiedTime int64) {
+	targetPath := node.GetPath(tree.Local)
+	staged, err := w.Storage.Stubs.StageStub(placeholder, modifiedTime, targetPath)
+	defer staged.Discard()
+	if err == nil {
+		w.Store.MarkUnsynced(node.Local.Parent)
+		w.Inbox.RequestScan(targetPath, false)
+		err = w.Storage.Stubs.ReplaceInPlace(staged.Path, targetPath, node.Fingerprint, func() error { return w.Filesystem.Exchange(staged.Path, targetPath) })
+	}
+	if err != nil {
+		node.SetFlag(tree.Unrecorded, true)
+		w.Trees.MarkChanged(node)
 	}
 }
 

@@ -66,7 +66,7 @@ func (p *Policy) returnLostEntries() {
 // TakeReplacedStubs returns the local files that have become tree.Unrecorded and were not yet returned with their fingerprint.
 func (p *Policy) TakeReplacedStubs() (nodes []*tree.Node) {
 	for _, node := range tree.ListSortedNodes(p.unrecorded) {
-		if node.Local != nil && p.unrecorded[node] != node.Fingerprint && !p.Store.IsReadOnly {
+		if node.Local != nil && p.unrecorded[node] != node.Fingerprint {
 			p.unrecorded[node], nodes = node.Fingerprint, append(nodes, node)
 		}
 	}
