@@ -159,10 +159,10 @@ func (c *Client) UploadContent(ctx context.Context, namespace api.NamespaceID, l
 // a refused commit. The namespace may reference a block whose copies are all corrupt.
 func (c *Client) RepeatUpload(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(byteCount int64), forcedHashes []block.Hash) (_ Content, err error) {
 	ctx = flow.WithTransferSize(ctx, list.Size())
-	transfer := c.startUpload(ctx, namespace, source, onProgress)
+	transfer := c.startUpload(ctx, namespace, onProgress)
 	defer func() { transfer.stop(err) }()
 	if len(list) <= block.PageLength {
-		claims, err := transfer.uploadPage(ctx, list, 0, forcedHashes)
+		claims, err := transfer.uploadPage(ctx, list, pageSource{file: source}, forcedHashes)
 		return Content{Blocks: claims}, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -173,7 +173,7 @@ func (c *Client) RepeatUpload(ctx context.Context, namespace api.NamespaceID, li
 		nextOffset += page.Size()
 		group.Go(func() error {
 			return retryMissingBlocks(func(reportedHashes []block.Hash) error {
-				claims, err := transfer.uploadPage(ctx, page, offset, slices.Concat(forcedHashes, reportedHashes))
+				claims, err := transfer.uploadPage(ctx, page, pageSource{file: source, offset: offset}, slices.Concat(forcedHashes, reportedHashes))
 				if err == nil {
 					_, err = c.StagePage(ctx, namespace, claims)
 				}
@@ -188,7 +188,6 @@ func (c *Client) RepeatUpload(ctx context.Context, namespace api.NamespaceID, li
 type upload struct {
 	client         *Client
 	namespace      api.NamespaceID
-	source         io.ReaderAt
 	onProgress     func(byteCount int64)
 	slots          *semaphore.Weighted
 	pending        *PendingUpload
@@ -196,11 +195,11 @@ type upload struct {
 }
 
 // startUpload returns an upload that the caller must stop.
-func (c *Client) startUpload(ctx context.Context, namespace api.NamespaceID, source io.ReaderAt, onProgress func(byteCount int64)) *upload {
+func (c *Client) startUpload(ctx context.Context, namespace api.NamespaceID, onProgress func(byteCount int64)) *upload {
 	if onProgress == nil {
 		onProgress = func(int64) {}
 	}
-	started := &upload{client: c, namespace: namespace, source: source, onProgress: onProgress, slots: semaphore.NewWeighted(parallelBatchCount), pending: getPendingUpload(ctx)}
+	started := &upload{client: c, namespace: namespace, onProgress: onProgress, slots: semaphore.NewWeighted(parallelBatchCount), pending: getPendingUpload(ctx)}
 	started.stopPublishing = started.pending.StartPublishing(ctx, c, namespace)
 	return started
 }
@@ -211,8 +210,15 @@ func (u *upload) stop(err error) {
 	u.stopPublishing(isSourceError)
 }
 
-// uploadPage uploads the missing blocks of the page that starts at offset in the source.
-func (u *upload) uploadPage(ctx context.Context, refs block.List, offset int64, forcedHashes []block.Hash) (_ []api.BlockClaim, err error) {
+// pageSource has the bytes of consecutive blocks that start at offset in file. If data holds them, file is not read.
+type pageSource struct {
+	file   io.ReaderAt
+	offset int64
+	data   []byte
+}
+
+// uploadPage uploads the missing blocks of refs.
+func (u *upload) uploadPage(ctx context.Context, refs block.List, source pageSource, forcedHashes []block.Hash) (_ []api.BlockClaim, err error) {
 	unsentRefs := slices.DeleteFunc(slices.Clone(refs), func(ref block.Ref) bool { return u.pending.GetToken(ref) != "" })
 	var missingHashes []block.Hash
 	if len(unsentRefs) > 0 || len(refs) == 0 { // For an empty file, the request checks the caller's access.
@@ -225,6 +231,7 @@ func (u *upload) uploadPage(ctx context.Context, refs block.List, offset int64, 
 		isMissing[hash] = true
 	}
 	var distinctRefs block.List
+	offset := source.offset
 	for _, ref := range refs {
 		if isMissing[ref.Hash] {
 			isMissing[ref.Hash], offsets[ref.Hash], distinctRefs = false, offset, append(distinctRefs, ref)
@@ -236,7 +243,7 @@ func (u *upload) uploadPage(ctx context.Context, refs block.List, offset int64, 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatchCount)
 	for batch := range distinctRefs.SplitBySize(batchSize) {
-		group.Go(func() error { return u.uploadBatch(ctx, batch, offsets) })
+		group.Go(func() error { return u.uploadBatch(ctx, batch, source, offsets) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -253,17 +260,24 @@ type sourceError struct{ error }
 
 func (e sourceError) Unwrap() error { return e.error }
 
-// uploadBatch uploads batch, whose blocks are at offsets in the source, in one request.
-func (u *upload) uploadBatch(ctx context.Context, batch block.List, offsets map[block.Hash]int64) error {
+// uploadBatch uploads batch, whose blocks are at offsets in the file, in one request.
+func (u *upload) uploadBatch(ctx context.Context, batch block.List, source pageSource, offsets map[block.Hash]int64) error {
 	if err := u.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer u.slots.Release(1)
-	buffer := bufferpool.Get(int(batch.Size()))
+	var buffer []byte
+	if source.data == nil {
+		buffer = bufferpool.Get(int(batch.Size()))
+	}
 	blocks, unused := make([]block.Block, len(batch)), buffer
 	for index, ref := range batch {
+		if source.data != nil {
+			blocks[index] = block.Block{Ref: ref, Data: source.data[offsets[ref.Hash]-source.offset:][:ref.Size]}
+			continue
+		}
 		blocks[index], unused = block.Block{Ref: ref, Data: unused[:ref.Size]}, unused[ref.Size:]
-		if err := readat.ReadFull(u.source, blocks[index].Data, offsets[ref.Hash]); err != nil {
+		if err := readat.ReadFull(source.file, blocks[index].Data, offsets[ref.Hash]); err != nil {
 			return sourceError{err}
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/tessera-drive/tessera/block"
 )
 
-// UploadFile is UploadContent for a file that has not been hashed. With fixed-size blocks it uploads each
-// part while that is in the page cache, so a slow source is read once. onProgress may be nil.
+// UploadFile is UploadContent for a file that has not been hashed. With fixed-size blocks it reads
+// a large source once. onProgress may be nil.
 func (c *Client) UploadFile(ctx context.Context, namespace api.NamespaceID, source io.ReaderAt, size int64, onProgress func(byteCount int64)) (block.List, Content, error) {
 	chunking, err := c.GetChunking(ctx)
 	if err != nil {

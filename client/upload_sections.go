@@ -3,47 +3,60 @@ package client
 import (
 	"cmp"
 	"context"
-	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/base/flow"
+	"github.com/tessera-drive/tessera/internal/base/readat"
 )
 
 const (
-	maxSectionSize = 64 << 20
-	// A section is hashed and then uploaded from the page cache, so a slow source is read once.
-	parallelSectionCount = 3
+	maxSectionSize = 8 << 20
+	// The sections beyond parallelBatchCount batches are being hashed, or wait for the reply that says which blocks are missing.
+	parallelSectionCount = 10
 )
 
-// uploadSections uploads a file with fixed-size blocks while it hashes the rest. If the content
-// is refused with api.CodeMissingBlocks, here or at its commit, the caller passes the list to RepeatUpload.
+// uploadSections reads a file with fixed-size blocks once and in order, and hashes and uploads each section from memory. If
+// the content is refused with api.CodeMissingBlocks, here or at its commit, the caller passes the list to RepeatUpload.
 func (c *Client) uploadSections(ctx context.Context, namespace api.NamespaceID, save SaveRequest, chunking block.Chunking) (list block.List, _ Content, err error) {
+	if err := chunking.Validate(); err != nil {
+		return nil, Content{}, err
+	}
 	sectionSize := int64(min(maxSectionSize/chunking.BlockSize, block.PageLength) * chunking.BlockSize)
-	transfer := c.startUpload(ctx, namespace, save.Source, save.OnProgress)
+	transfer := c.startUpload(ctx, namespace, save.OnProgress)
 	defer func() { transfer.stop(err) }()
 	sections := make([][]api.BlockClaim, (save.Size+sectionSize-1)/sectionSize)
 	group, groupContext := errgroup.WithContext(flow.WithTransferSize(ctx, save.Size))
 	group.SetLimit(parallelSectionCount)
-	for index := range sections {
+	for index := 0; index < len(sections) && groupContext.Err() == nil; index++ {
 		offset := int64(index) * sectionSize
-		refs, err := chunking.HashFile(groupContext, io.NewSectionReader(save.Source, offset, sectionSize), min(sectionSize, save.Size-offset))
-		if err != nil {
-			return nil, Content{}, cmp.Or(group.Wait(), err)
+		data := bufferpool.Get(int(min(sectionSize, save.Size-offset)))
+		if err := readat.ReadFull(save.Source, data, offset); err != nil {
+			group.Go(func() error { return sourceError{err} })
+			break
 		}
-		list = append(list, refs...)
 		group.Go(func() (err error) {
-			sections[index], err = transfer.uploadPage(groupContext, refs, offset, nil)
+			var refs block.List
+			for part := range slices.Chunk(data, chunking.BlockSize) {
+				refs = append(refs, block.New(part).Ref)
+			}
+			if sections[index], err = transfer.uploadPage(groupContext, refs, pageSource{offset: offset, data: data}, nil); err == nil {
+				bufferpool.Put(data)
+			}
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return nil, Content{}, err
 	}
 	claims := slices.Concat(sections...)
+	for _, claim := range claims {
+		list = append(list, claim.Ref)
+	}
 	if len(claims) <= block.PageLength {
 		return list, Content{Blocks: claims}, nil
 	}
