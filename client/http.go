@@ -35,8 +35,6 @@ const (
 	// progressTimeout abandons a connection that is stuck although its gateway answers others.
 	progressTimeout = time.Minute
 	maxDrainBytes   = 4 << 10
-	// From minGatheredRate bytes per second on, an upload makes one system call for many TLS records. On a slower link that call would look like a stall.
-	minGatheredRate = 32 << 20
 )
 
 // exchange is one HTTP request and its response.
@@ -128,7 +126,7 @@ func (e *exchange) newRequest(ctx context.Context) *http.Request {
 		request.Header.Set(api.HeaderVerifiesHashes, "true")
 	}
 	if request.ContentLength > 0 {
-		request.GetBody = func() (io.ReadCloser, error) { return &requestBody{exchange: e, parts: slices.Clone(e.call.body)}, nil }
+		request.GetBody = func() (io.ReadCloser, error) { return &requestBody{e, slices.Clone(e.call.body)}, nil }
 		request.Body, _ = request.GetBody()
 	}
 	ctx = context.WithValue(ctx, dialTargetKey{}, &dialTarget{baseURL: e.gateway.baseURL})
@@ -162,9 +160,6 @@ func (e *exchange) releaseBody() {
 type requestBody struct {
 	exchange *exchange
 	parts    net.Buffers
-	// hasStarted belongs to Read. corked is the connection that gathers the TLS records of the body until Close.
-	hasStarted bool
-	corked     atomic.Pointer[netio.Conn]
 }
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
@@ -174,21 +169,11 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	if b.exchange.hasEnded {
 		return 0, net.ErrClosed
 	}
-	if !b.hasStarted && b.exchange.scheduled.GetLinkRate() >= minGatheredRate {
-		b.corked.Store(b.exchange.socket.Load())
-		b.corked.Load().CorkBulk()
-	}
-	b.hasStarted = true
 	b.exchange.progress.record()
 	return b.parts.Read(buffer)
 }
 
-func (b *requestBody) Close() error {
-	if socket := b.corked.Swap(nil); socket != nil {
-		return socket.Uncork()
-	}
-	return nil
-}
+func (*requestBody) Close() error { return nil }
 
 type progressReader struct {
 	io.ReadCloser

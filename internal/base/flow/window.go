@@ -61,16 +61,6 @@ type Request struct {
 	startDeliveredBytes int64
 }
 
-// GetLinkRate returns the bytes per second that the window of r last measured, or 0.
-func (r *Request) GetLinkRate() float64 {
-	if r == nil {
-		return 0
-	}
-	r.window.mutex.Lock()
-	defer r.window.mutex.Unlock()
-	return r.window.bytesPerSecond
-}
-
 // Run calls transmit, which moves size bytes, once the window admits it.
 func (w *Window) Run(ctx context.Context, size int64, transmit func(*Request) error) (err error) {
 	if size < MinScheduledSize {

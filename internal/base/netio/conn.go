@@ -51,16 +51,13 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 // Cork makes Write accumulate data until Uncork.
 func (c *Conn) Cork() { c.corkWithBuffer(writeBufferSize) }
 
-// CorkBulk is Cork with the buffer of GatherRecords.
-func (c *Conn) CorkBulk() { c.corkWithBuffer(bulkBufferSize) }
-
 // GatherRecords runs write, which passes byteCount bytes to the TLS stream above c. crypto/tls would make one system
 // call for each record, and wake the receiver as often. See journal/download-cpu.md.
 func (c *Conn) GatherRecords(byteCount int, write func() error) error {
 	if byteCount <= maxRecordSize {
 		return write()
 	}
-	c.CorkBulk()
+	c.corkWithBuffer(bulkBufferSize)
 	return cmp.Or(write(), c.Uncork())
 }
 
