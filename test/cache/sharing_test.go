@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
@@ -48,6 +49,30 @@ func TestUploadsFillTheCache(t *testing.T) {
 		return cache.getMetric("tessera_cache_fetched_bytes_total") == fetchedBytes
 	})
 	assert.GreaterOrEqual(t, cache.getMetric("tessera_cache_filled_bytes_total"), 20*blockSize)
+}
+
+// announceBlock uploads and announces one block, which it returns.
+func (o *office) announceBlock(seed int) block.Block {
+	uploaded := block.New(testcluster.GenerateContent(seed, blockSize))
+	tokens, err := o.alice.UploadBlocks(o.t.Context(), o.namespace, []block.Block{uploaded})
+	require.NoError(o.t, err)
+	announced := api.AnnouncedBlock{BlockClaim: api.BlockClaim{Ref: uploaded.Ref, Token: tokens[0]}}
+	require.NoError(o.t, o.alice.AnnounceBlocks(o.t.Context(), o.namespace, api.Announcement{UploadID: "id", Path: "clip", Blocks: []api.AnnouncedBlock{announced}}))
+	return uploaded
+}
+
+func TestAnnouncedBlocksAreFetchedThroughTheCache(t *testing.T) {
+	o := startOffice(t, localcluster.Options{})
+	cache, announced := o.startCache(t.TempDir()), o.announceBlock(1)
+	testcluster.WaitUntil(t, "the cache has served the block", func() bool {
+		require.NoError(t, o.connectWithCache(o.alice.Token, cache.url).FetchBlocks(t.Context(), o.namespace, block.List{announced.Ref}, func(_ int, data []byte) error {
+			assert.True(t, bytes.Equal(announced.Data, data))
+			return nil
+		}))
+		return cache.getMetric("tessera_cache_served_bytes_total") >= blockSize
+	})
+	_, err := o.grantRead(o.CreateDevice("outsider", "laptop").Client, block.List{announced.Ref})
+	assert.Equal(t, api.CodeNamespaceNotFound, api.GetCode(err))
 }
 
 func TestCommandsFindTheCacheThroughTheSettingOrTheEnvironment(t *testing.T) {
@@ -91,6 +116,9 @@ func TestClusterOfVersion3WorksWithoutTheCache(t *testing.T) {
 	file := o.saveFile(sdk.Client, 1, 20)
 	o.checkDownload(sdk, file)
 	assert.Zero(t, cache.getMetric("tessera_cache_blocks"))
+	missing, err := sdk.FindMissingBlocks(t.Context(), o.namespace, block.List{o.announceBlock(2).Ref})
+	require.NoError(t, err)
+	assert.Empty(t, missing, "the SDK stages a block that it cannot announce")
 
 	testcluster.WaitUntil(t, "the upgrade is finalized", func() bool {
 		_, err := o.Admin.FinalizeUpgrade(t.Context())

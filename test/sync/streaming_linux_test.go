@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -212,6 +213,24 @@ var streamingScenarios = map[string]scenario{
 		require.NoError(t, err)
 		require.Equal(t, api.CodeNotFound, api.GetCode(fetchAnnounced(t, ben.Client, ben.namespace, announcement)))
 		ben.waitForNoPrefetch()
+	},
+	"put and import announce the blocks of a large file": func(t *testing.T, ana, ben *device) {
+		log, link, attemptCount := watchAnnouncements(t, ben.Client, ben.namespace), ana.startSlowLink(8_000_000), 0
+		for _, command := range []string{"put", "import"} {
+			testcluster.WaitUntil(t, command+" has announced a block", func() bool {
+				attemptCount++
+				name, source := strconv.Itoa(attemptCount), t.TempDir()
+				data := testcluster.GenerateContent(int(ana.namespace)+attemptCount, 5*productionBlockSize)
+				require.NoError(t, os.WriteFile(filepath.Join(source, "clip"), data, 0o644))
+				if remote := ana.namespace.String() + ":" + name; command == "put" {
+					ana.runOver(link, "put", filepath.Join(source, "clip"), remote+"/clip")
+				} else {
+					ana.runOver(link, "import", source, remote)
+				}
+				ben.requireRemoteContent(name+"/clip", data)
+				return log.hasPath(name + "/clip")
+			})
+		}
 	},
 	"an announcement reaches the members on each gateway, and nobody else": func(t *testing.T, ana, ben *device) {
 		cluster, namespace := ana.cluster, ana.namespace

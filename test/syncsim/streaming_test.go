@@ -2,6 +2,7 @@ package syncsim
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -238,6 +239,7 @@ func TestADevicePrefetchesOnlyWhatItWouldDownloadAndWhatFits(t *testing.T) {
 	}{
 		"excluded":     {configure: func(ben *device) { ben.options.ExcludedPaths = []string{"renders"} }},
 		"not selected": {configure: func(ben *device) { ben.options.OnlyPaths = []string{"audio"} }},
+		"stubs":        {configure: func(ben *device) { ben.isOnDemand = true }},
 		"little space": {configure: func(ben *device) { ben.disk.FreeBytes = 8 * simulatedBlockSize }, expectedSize: 4 * simulatedBlockSize},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -249,6 +251,48 @@ func TestADevicePrefetchesOnlyWhatItWouldDownloadAndWhatFits(t *testing.T) {
 			require.Len(t, strings.Join(slices.Collect(maps.Values(ben.readPrefetches())), ""), test.expectedSize)
 		})
 	}
+}
+
+func TestAPinnedDirectoryOfADriveIsPrefetched(t *testing.T) {
+	w, _, ana, ben := startStreamingWorld(t, snapshot{"renders/notes": "text"}, func(ben *device) { ben.isOnDemand = true })
+	require.NoError(t, ben.engine.SetPinned("renders", true))
+	w.runUntilSynced()
+	content := generateBlocks(1, 10)
+	ana.writeOpenFile("renders/a.mov", 0, content)
+	w.streamFor(time.Second)
+	fetchedCount := ben.countFetchedBlocks()
+	ana.closeOpenFile("renders/a.mov")
+	require.Equal(t, content, w.requireConvergence()["renders/a.mov"])
+	require.Nil(t, ben.findPlaceholder("renders/a.mov"))
+	require.Zero(t, *fetchedCount)
+	require.Empty(t, ben.readPrefetches())
+}
+
+func TestASyncedSubdirectoryPrefetchesOnlyItsOwnFiles(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.devices[0], w.devices[1]
+	ana.minStreamedSize, ben.minStreamedSize = 4*simulatedBlockSize, 4*simulatedBlockSize
+	ana.writeFiles(snapshot{"job/notes": "text", "other/notes": "text"})
+	ana.startClient()
+	w.runFor(time.Second)
+	ben.rootID = w.statFile("job").FileID
+	ben.startClient()
+	w.runUntilSynced()
+	for _, hasParentID := range []bool{true, false} { // An import names no parent.
+		seed := byte(2 * len(ben.readPrefetches()))
+		for index, directory := range []string{"job", "other"} {
+			filePath := fmt.Sprintf("%s/%d.mov", directory, seed)
+			ana.writeOpenFile(filePath, 0, generateBlocks(seed+byte(index), 10))
+			w.runFor(time.Second)
+			for announcementIndex := range w.announcements {
+				if announcement := &w.announcements[announcementIndex]; !hasParentID {
+					announcement.ParentID, announcement.Path = 0, filePath
+				}
+			}
+			w.streamFor(time.Second)
+		}
+	}
+	require.ElementsMatch(t, []string{generateBlocks(0, 10), generateBlocks(2, 10)}, slices.Collect(maps.Values(ben.readPrefetches())))
 }
 
 // runRenderOperation writes, closes, renames or deletes a render, or damages a prefetch. closedContents receives each content that was closed.

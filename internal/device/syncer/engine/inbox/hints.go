@@ -6,20 +6,22 @@ import (
 	"github.com/tessera-drive/tessera/api"
 )
 
-// maxBufferedAnnouncements bounds the announcements in an inbox. Further ones are dropped.
-const maxBufferedAnnouncements = 1024
+// maxBufferedBytes bounds the memory of the announcements in an inbox, which no engine may be reading. Further ones are dropped.
+const maxBufferedBytes, bytesPerBlock = 256 << 10, 64
 
 // Hints is what the watch stream has reported about uncommitted uploads since the last step.
 type Hints struct {
 	Announcements []api.Announcement
 	// HasPurge means that a file was purged, whose blocks a prefetch may have.
 	HasPurge bool
+	size     int
 }
 
 // DeliverAnnouncement passes an announcement from the watch stream.
 func (i *Inbox) DeliverAnnouncement(announcement api.Announcement) {
 	i.postEvent(func() {
-		if len(i.hints.Announcements) < maxBufferedAnnouncements {
+		if i.hints.size < maxBufferedBytes {
+			i.hints.size += len(announcement.Path) + (1+len(announcement.Blocks))*bytesPerBlock
 			i.hints.Announcements = append(i.hints.Announcements, announcement)
 		}
 	})
