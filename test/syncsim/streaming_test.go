@@ -364,5 +364,5 @@ func TestRandomRendersShowOnlyClosedContentAndLeaveNoPrefetch(t *testing.T) {
 		for _, current := range r.devices {
 			require.Empty(r.t, current.readPrefetches(), current.name)
 		}
-	})
+	}, 318)
 }

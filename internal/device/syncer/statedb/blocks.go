@@ -46,7 +46,11 @@ func (d *Database) RecordRemoteBlocks(id tree.NodeID, list block.List) error {
 func (d *Database) RecordLocalBlocks(lists map[tree.NodeID]block.List) error {
 	batch := d.store.NewBatch()
 	defer batch.Close()
+	options := pebble.NoSync
 	for id, list := range lists {
+		if hasIrregularBoundaries(list) {
+			options = pebble.Sync
+		}
 		// Blocks that keep their offset keep their index entry, so an edit costs as much as it changes.
 		previous := d.readList(localListPrefix, id)
 		recordFormerList(batch, previous)
@@ -57,7 +61,18 @@ func (d *Database) RecordLocalBlocks(lists map[tree.NodeID]block.List) error {
 		})
 		_ = batch.Set(encodeNodeKey(localListPrefix, id), list.Pack(), nil)
 	}
-	return batch.Commit(pebble.NoSync)
+	return batch.Commit(options)
+}
+
+// hasIrregularBoundaries reports whether a new hash of the bytes might not reproduce list. If a power
+// loss took such a list, the staged download that has those bytes would become a conflict copy.
+func hasIrregularBoundaries(list block.List) bool {
+	for index := 1; index < len(list); index++ {
+		if list[index].Size > list[0].Size || list[index].Size < list[0].Size && index < len(list)-1 {
+			return true
+		}
+	}
+	return false
 }
 
 // visitChangedBlocks visits the indexable blocks of list that other lacks at the same index and offset.
