@@ -16,6 +16,8 @@ const (
 	minChunkSize    = 1 << 10
 	// A smaller read or write, such as a heartbeat, is charged but does not wait.
 	minDelayedSize = 256
+	// A shorter delay is carried over to later calls. On a fast link, a sleep for each TLS record would cost as much CPU time as the transfer.
+	minDelay = time.Second / chunksPerSecond
 )
 
 // DialFunc opens a connection.
@@ -56,7 +58,7 @@ func newLimiter(bytesPerSecond int64) *rate.Limiter {
 }
 
 func chargeBytes(limiter *rate.Limiter, byteCount int) {
-	if delay := limiter.ReserveN(time.Now(), byteCount).Delay(); byteCount >= minDelayedSize {
+	if delay := limiter.ReserveN(time.Now(), byteCount).Delay(); byteCount >= minDelayedSize && delay >= minDelay {
 		time.Sleep(delay)
 	}
 }
