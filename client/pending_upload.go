@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -30,9 +31,11 @@ type PendingUpload struct {
 	// additions has a value while unpublished may have blocks.
 	additions chan struct{}
 
-	mutex       sync.Mutex
-	header      api.Announcement
-	tokens      map[block.Ref]string
+	mutex  sync.Mutex
+	header api.Announcement
+	tokens map[block.Ref]string
+	// inFlight has a channel that is closed when the request with that block has ended.
+	inFlight    map[block.Ref]chan struct{}
 	unpublished []api.AnnouncedBlock
 	// wasAnnounced is set once a receiver may have prefetched a block.
 	wasAnnounced bool
@@ -40,7 +43,10 @@ type PendingUpload struct {
 
 // NewPendingUpload returns an upload whose announcements have uploadID, which must be unique in the namespace.
 func NewPendingUpload(uploadID string) *PendingUpload {
-	return &PendingUpload{additions: make(chan struct{}, 1), header: api.Announcement{UploadID: uploadID}, tokens: map[block.Ref]string{}}
+	return &PendingUpload{
+		additions: make(chan struct{}, 1), header: api.Announcement{UploadID: uploadID}, tokens: map[block.Ref]string{},
+		inFlight: map[block.Ref]chan struct{}{},
+	}
 }
 
 type pendingUploadKey struct{}
@@ -76,6 +82,39 @@ func (p *PendingUpload) GetToken(ref block.Ref) string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.tokens[ref]
+}
+
+// BeginRequest keeps a concurrent upload from sending refs before end is called. AddBlocks precedes that after a success.
+// Such an upload may report the progress of its other blocks twice.
+func (p *PendingUpload) BeginRequest(refs block.List) (end func()) {
+	ended := make(chan struct{})
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, ref := range refs {
+		p.inFlight[ref] = ended
+	}
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		maps.DeleteFunc(p.inFlight, func(_ block.Ref, other chan struct{}) bool { return other == ended })
+		close(ended)
+	}
+}
+
+// listUnsent returns those of refs that have neither a token nor a request in flight, and the requests of the others.
+func (p *PendingUpload) listUnsent(refs block.List) (unsent block.List, requests []chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, ref := range refs {
+		switch {
+		case p.tokens[ref] != "":
+		case p.inFlight[ref] != nil:
+			requests = append(requests, p.inFlight[ref])
+		default:
+			unsent = append(unsent, ref)
+		}
+	}
+	return unsent, requests
 }
 
 // AddBlocks records uploaded blocks with their tokens.

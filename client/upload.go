@@ -218,12 +218,37 @@ type pageSource struct {
 }
 
 // uploadPage uploads the missing blocks of refs.
-func (u *upload) uploadPage(ctx context.Context, refs block.List, source pageSource, forcedHashes []block.Hash) (_ []api.BlockClaim, err error) {
-	unsentRefs := slices.DeleteFunc(slices.Clone(refs), func(ref block.Ref) bool { return u.pending.GetToken(ref) != "" })
+func (u *upload) uploadPage(ctx context.Context, refs block.List, source pageSource, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
+	unsentRefs, requests := u.pending.listUnsent(refs)
+	err := u.uploadMissing(ctx, refs, unsentRefs, source, forcedHashes)
+	for _, ended := range requests {
+		if err == nil {
+			select {
+			case <-ended:
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(requests) > 0 { // One of them may have failed.
+		return u.uploadPage(ctx, refs, source, nil)
+	}
+	claims := make([]api.BlockClaim, len(refs))
+	for index, ref := range refs {
+		claims[index] = api.BlockClaim{Ref: ref, Token: u.pending.GetToken(ref)}
+	}
+	return claims, nil
+}
+
+// uploadMissing uploads the blocks of refs that are in forcedHashes, or in unsentRefs and not in the namespace.
+func (u *upload) uploadMissing(ctx context.Context, refs, unsentRefs block.List, source pageSource, forcedHashes []block.Hash) (err error) {
 	var missingHashes []block.Hash
 	if len(unsentRefs) > 0 || len(refs) == 0 { // For an empty file, the request checks the caller's access.
 		if missingHashes, err = u.client.FindMissingBlocks(ctx, u.namespace, unsentRefs); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	isMissing, offsets := make(map[block.Hash]bool, len(missingHashes)), map[block.Hash]int64{}
@@ -245,14 +270,7 @@ func (u *upload) uploadPage(ctx context.Context, refs block.List, source pageSou
 	for batch := range distinctRefs.SplitBySize(batchSize) {
 		group.Go(func() error { return u.uploadBatch(ctx, batch, source, offsets) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	claims := make([]api.BlockClaim, len(refs))
-	for index, ref := range refs {
-		claims[index] = api.BlockClaim{Ref: ref, Token: u.pending.GetToken(ref)}
-	}
-	return claims, nil
+	return group.Wait()
 }
 
 // sourceError is a failure to read the file that is being uploaded.

@@ -90,14 +90,12 @@ func (s *Stream) listSentPrefix() block.List {
 	return slices.Concat(s.sections[:s.sentCount]...)
 }
 
-// joinUpload waits for SendSections, and returns the context of an upload that continues s. s may be nil.
+// joinUpload stops SendSections, and returns the context of an upload that continues s. s may be nil.
 func (s *Stream) joinUpload(ctx context.Context) context.Context {
 	if s == nil {
 		return ctx
 	}
 	s.SetStopped(true)
-	s.sending.Lock()
-	defer s.sending.Unlock()
 	return client.WithPendingUpload(ctx, s.upload)
 }
 
@@ -118,7 +116,7 @@ func (m *Manager) SendSections(ctx context.Context, stream *Stream, path string)
 	}
 	defer source.Close()
 	stopPublishing := stream.upload.StartPublishing(ctx, m.Server, m.Namespace)
-	defer func() { stopPublishing(!stream.isStopped.Load()) }()
+	defer stopPublishing(true)
 	group, ctx := errgroup.WithContext(flow.WithPreemption(ctx))
 	slots := make(chan struct{}, parallelSectionCount)
 	if m.IsSequential {
@@ -174,6 +172,7 @@ func (m *Manager) sendSection(ctx context.Context, stream *Stream, source localf
 			unsent = append(unsent, current)
 		}
 	}
+	defer stream.upload.BeginRequest(refs)()
 	tokens, byteCount, err := uploadMissingBlocks(ctx, m.Server, m.Namespace, unsent, false)
 	if err != nil {
 		return err
