@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,12 +16,13 @@ import (
 )
 
 var lifecycleScenarios = map[string]scenario{
-	"BadArguments":        testBadArguments,
-	"KilledDriveRecovers": testKilledDriveRecovers,
-	"ExternalUnmount":     testExternalUnmount,
-	"FullDisk":            testFullDisk,
-	"PinsWorkOffline":     testPinsWorkOffline,
-	"HeldDeletions":       testHeldDeletions,
+	"BadArguments":         testBadArguments,
+	"KilledDriveRecovers":  testKilledDriveRecovers,
+	"ExternalUnmount":      testExternalUnmount,
+	"RendersExceedTheDisk": testRendersExceedTheDisk,
+	"FullDisk":             testFullDisk,
+	"PinsWorkOffline":      testPinsWorkOffline,
+	"HeldDeletions":        testHeldDeletions,
 }
 
 func testBadArguments(t *testing.T, ana, _ *device) {
@@ -88,13 +90,36 @@ func testExternalUnmount(t *testing.T, ana, _ *device) {
 	require.Equal(t, "saved", ana.readFile("file"))
 }
 
-func testFullDisk(t *testing.T, ana, ben *device) {
-	const volumeSize = 32 << 20
-	require.NoError(t, os.Mkdir(ana.cacheDirectory, 0o700))
-	if err := unix.Mount("tmpfs", ana.cacheDirectory, "tmpfs", 0, "size=32m"); err != nil {
-		prerequisite.ReportMissing(t, "mount tmpfs: %v", err)
+const volumeSize = 32 << 20
+
+func (d *device) mountSmallVolume() {
+	require.NoError(d.t, os.Mkdir(d.cacheDirectory, 0o700))
+	if err := unix.Mount("tmpfs", d.cacheDirectory, "tmpfs", 0, fmt.Sprint("size=", volumeSize)); err != nil {
+		prerequisite.ReportMissing(d.t, "mount tmpfs: %v", err)
 	}
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(ana.cacheDirectory, unix.MNT_DETACH)) })
+	d.t.Cleanup(func() { require.NoError(d.t, unix.Unmount(d.cacheDirectory, unix.MNT_DETACH)) })
+}
+
+// testRendersExceedTheDisk uses the default cache size, which is far above that of the volume.
+func testRendersExceedTheDisk(t *testing.T, ana, ben *device) {
+	ana.mountSmallVolume()
+	ana.startDrive()
+	expected := map[string]string{}
+	for index := range 8 {
+		name := fmt.Sprint(index, ".mov")
+		expected[name] = generateText(index, volumeSize/4)
+		ana.writeFile(name, expected[name])
+		ana.waitUntilSynced()
+		testcluster.WaitUntil(t, "there is space for the next render", func() bool {
+			var volume unix.Statfs_t
+			return unix.Statfs(ana.root, &volume) == nil && int64(volume.Bavail)*volume.Bsize > volumeSize/8*3
+		})
+	}
+	ben.requireRemoteFiles(expected)
+}
+
+func testFullDisk(t *testing.T, ana, ben *device) {
+	ana.mountSmallVolume()
 	large := generateText(1, volumeSize+1<<20)
 	ben.saveRemoteFile("large", large)
 	ana.startDrive()

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/device/drive/fusefs"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
@@ -24,7 +26,7 @@ const (
 	// drainTimeout is how long a drive that is stopping sends its pending changes. It exceeds the delay of a deletion.
 	drainTimeout      = 5 * time.Second
 	drainPollInterval = 50 * time.Millisecond
-	// budgetInterval is the time between two adjustments of the read cache to the size of the complete files.
+	// budgetInterval is the time between two adjustments of the caches to each other and to the free space.
 	budgetInterval = 200 * time.Millisecond
 )
 
@@ -52,7 +54,7 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 	}
 	defer lock.Close()
 	cacheSize := cmp.Or(config.CacheSize, DefaultCacheSize)
-	d.budget = stub.NewBudget(cacheSize / 4 * 3) // The rest stays for reads, however much is written.
+	d.budget = stub.NewBudget(getBudgetLimit(cacheSize))
 	if d.cache, err = readcache.Open(readcache.Config{Directory: filepath.Join(d.stateDirectory, "blocks"), Size: cacheSize, Server: manager.GetClient()}); err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 	d.catalog = newCatalog(ctx, d, &tasks)
 	d.filesystem = fusefs.New(d.catalog, d.cache, d.stateDirectory, d.logger)
 	if err = d.catalog.loadNamespaces(); err == nil {
-		tasks.Go(func() { d.adjustCacheSize(ctx) })
+		tasks.Go(func() { d.adjustCacheSize(ctx, cacheSize) })
 		err = d.serveMount(ctx, &tasks)
 	}
 	cancel()
@@ -86,10 +88,21 @@ func (d *drive) serveMount(ctx context.Context, tasks *sync.WaitGroup) error {
 	})
 }
 
-func (d *drive) adjustCacheSize(ctx context.Context) {
+// adjustCacheSize lets disposable content take at most half of the space that nothing else uses. The rest stays for the next save.
+func (d *drive) adjustCacheSize(ctx context.Context, cacheSize int64) {
 	for wait.Sleep(ctx, budgetInterval) == nil {
-		d.cache.SetHydratedSize(d.budget.GetUsedBytes())
+		size, hydratedSize := cacheSize, d.budget.GetUsedBytes()
+		if usage, err := vfs.Default.GetDiskUsage(d.stateDirectory); err == nil { // Otherwise a write finds the volume full.
+			size = min(size, (int64(usage.AvailBytes)+hydratedSize+d.cache.GetStatistics().DiskBytes)/2)
+		}
+		d.budget.SetLimitBytes(getBudgetLimit(size), time.Now())
+		d.cache.SetHydratedSize(hydratedSize + cacheSize - size)
 	}
+}
+
+// getBudgetLimit returns the part of cacheSize that complete files may take. The rest stays for reads, however much is written.
+func getBudgetLimit(cacheSize int64) int64 {
+	return cacheSize / 4 * 3
 }
 
 func (d *drive) drainChanges(ctx context.Context) {

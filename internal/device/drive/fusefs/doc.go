@@ -5,7 +5,7 @@
 //
 // Invariants:
 //
-//  1. The path of a node is valid while Volume.pathLock is held. Every rename and every removal by the engine holds it exclusively.
+//  1. The path of a node is valid while Volume.pathLock is held. Every rename and removal holds it exclusively, and no node is forgotten meanwhile.
 //  2. The bytes of a node change only through the mount, so the kernel may keep its pages. Another revision is another node.
 //  3. Each handle has a descriptor of the backing file, even of a stub, so the engine's probes see it.
 //  4. No byte of a stub is returned, and none is written. Hydration moves all handles of a node to the complete file at once.

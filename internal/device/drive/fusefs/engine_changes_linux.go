@@ -55,10 +55,10 @@ func (e engineFilesystem) reportChange(entryPath string, at location, wasKnown b
 	if isStatePath(entryPath) {
 		return
 	}
-	if e.volume.requestScan(entryPath, true); at.parent != nil {
-		e.volume.filesystem.invalidations.addNode(at.parent)
+	if e.volume.requestScan(entryPath, true); at.parent == nil {
+		return
 	}
-	if wasKnown {
+	if e.volume.filesystem.invalidations.addNode(at.parent); wasKnown {
 		e.volume.filesystem.invalidations.addEntry(at)
 	}
 }

@@ -65,8 +65,14 @@ func (v *Volume) attachEntryLocked(at location, path string, out *fuse.EntryOut)
 	return child, nil
 }
 
-// Forget implements fuse.RawFileSystem.
-func (f *Filesystem) Forget(id, lookupCount uint64) { f.table.forgetNode(id, lookupCount) }
+// Forget implements fuse.RawFileSystem. It waits for a change of paths, which relies on the nodes that it has found.
+func (f *Filesystem) Forget(id, lookupCount uint64) {
+	if target := f.table.getNode(id); target != nil && !target.isRoot() {
+		target.volume.pathLock.RLock()
+		defer target.volume.pathLock.RUnlock()
+		f.table.forgetNode(target, lookupCount)
+	}
+}
 
 // createEntry calls create with the path of at, and then use, if it is set, with the new node.
 func (v *Volume) createEntry(request *requestContext, at location, out *fuse.EntryOut, create func(path string) error, use func(*node)) error {

@@ -231,12 +231,10 @@ func (t *nodeTable) setIdentity(target *node, identity uint64) {
 	target.identity, t.identities[identityKey{target.volume, identity}] = identity, target
 }
 
-func (t *nodeTable) forgetNode(id, lookupCount uint64) {
+func (t *nodeTable) forgetNode(target *node, lookupCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if target := t.nodes[id]; target != nil {
-		t.forgetNodeLocked(target, lookupCount)
-	}
+	t.forgetNodeLocked(target, lookupCount)
 }
 
 func (t *nodeTable) forgetNodeLocked(target *node, lookupCount uint64) {
