@@ -51,19 +51,20 @@ type evictionQueue struct {
 	files      map[*tree.Node]*disposableFile
 	candidates candidateHeap
 	selected   tree.Set
-	// retryTimes holds the postponed files, and the stubs whose renewal is postponed.
-	retryTimes map[*tree.Node]time.Time
+	// postponed also holds the stubs whose renewal has failed. postponementTime is when it got its first member.
+	postponed        tree.Set
+	postponementTime time.Time
 	// byteCount is the size of the files that are not selected.
 	byteCount int64
 }
 
 func newEvictionQueue() evictionQueue {
-	return evictionQueue{files: map[*tree.Node]*disposableFile{}, selected: tree.Set{}, retryTimes: map[*tree.Node]time.Time{}}
+	return evictionQueue{files: map[*tree.Node]*disposableFile{}, selected: tree.Set{}, postponed: tree.Set{}}
 }
 
 func (q *evictionQueue) isSelected(node *tree.Node) bool { return q.selected.Contains(node) }
 
-func (q *evictionQueue) isPostponed(node *tree.Node) bool { return !q.retryTimes[node].IsZero() }
+func (q *evictionQueue) isPostponed(node *tree.Node) bool { return q.postponed.Contains(node) }
 
 // addFile makes node a candidate, unless it is postponed.
 func (q *evictionQueue) addFile(node *tree.Node, rank stub.Rank) {
@@ -89,15 +90,16 @@ func (q *evictionQueue) removeFile(node *tree.Node) {
 	delete(q.selected, node)
 }
 
-// takeRetries ends the postponements that are due at now.
-func (q *evictionQueue) takeRetries(now time.Time) (nodes []*tree.Node) {
-	for _, node := range tree.ListSortedNodes(q.retryTimes) {
-		if now.Sub(q.retryTimes[node]) < 0 && q.retryTimes[node].Sub(now) <= evictionRetryDelay { // The clock may have been set back.
-			continue
-		}
-		delete(q.retryTimes, node)
-		if nodes = append(nodes, node); q.files[node] != nil {
-			q.addFile(node, q.files[node].rank)
+// takeRetries ends all postponements once they are due at now.
+func (q *evictionQueue) takeRetries(now time.Time) []*tree.Node {
+	if len(q.postponed) == 0 || now.Sub(q.postponementTime).Abs() < evictionRetryDelay {
+		return nil
+	}
+	nodes := tree.ListSortedNodes(q.postponed)
+	clear(q.postponed)
+	for _, node := range nodes {
+		if file := q.files[node]; file != nil {
+			q.addFile(node, file.rank)
 		}
 	}
 	return nodes
@@ -125,7 +127,10 @@ func (p *Policy) RecordUse(node *tree.Node) {
 
 // PostponeStub makes NeedsStub false for a while. Other files are evicted meanwhile.
 func (p *Policy) PostponeStub(node *tree.Node) {
-	p.evictions.retryTimes[node] = p.Now().Add(evictionRetryDelay)
+	if len(p.evictions.postponed) == 0 {
+		p.evictions.postponementTime = p.Now()
+	}
+	p.evictions.postponed[node] = struct{}{}
 	if file := p.evictions.files[node]; file != nil {
 		p.evictions.addFile(node, file.rank)
 	}

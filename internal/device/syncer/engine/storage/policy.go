@@ -89,7 +89,7 @@ func (p *Policy) TrackNode(node *tree.Node) {
 		p.evictions.removeFile(node)
 	}
 	if p.changed[node] = struct{}{}; node.IsStub() { // A scan has found the reason why its renewal failed.
-		delete(p.evictions.retryTimes, node)
+		delete(p.evictions.postponed, node)
 	}
 }
 
