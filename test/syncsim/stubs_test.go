@@ -454,3 +454,15 @@ func TestStubsUnderAFormerKeyAreNotUploaded(t *testing.T) {
 	ben.startClient()
 	require.Equal(t, snapshot{"clip": "clip", "restored": "clip"}, w.requireConvergence())
 }
+
+func TestMoveOfADirectoryExplainsNoAbsenceInIt(t *testing.T) {
+	for _, newPath := range []string{"final", "new/final"} {
+		w, _, _, ben := startWithDrive(t, 0, snapshot{"job/clip": "clip"})
+		require.NoError(t, ben.disk.MakeDirectory("new"))
+		ben.moveEntry("job", newPath)
+		ben.stopClient()
+		require.NoError(t, ben.disk.FS.RemoveFile(newPath+"/clip"))
+		ben.startClient()
+		require.Equal(t, snapshot{newPath + "/clip": "clip"}, w.requireConvergence())
+	}
+}

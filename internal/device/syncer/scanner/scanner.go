@@ -74,6 +74,7 @@ type Scanner struct {
 	arrivals           []arrival
 	missingDirectories []*tree.Node
 	replacedFiles      []*tree.Node
+	carriedEntries     []carriedEntry
 	// committedExclusions is excludedDescendants for the directories that the server has.
 	committedExclusions map[uint64][]string
 }
@@ -120,6 +121,7 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 	s.followDirectoryMoves()
 	s.attachArrivals()
 	s.flagOverwrittenFiles()
+	s.flagLostEntries()
 	s.updateDeselectionPaths()
 	s.hasScanned = true
 	return s.result, nil

@@ -17,16 +17,35 @@ func (s *Scanner) GetRecordedChange(node *tree.Node) stub.Change {
 	return change
 }
 
+// carriedEntry has vanished without a record of its own, and ancestor has the record of a move.
+type carriedEntry struct{ node, ancestor *tree.Node }
+
 // flagUnrecordedAbsence precedes the detachment of node. Only an application's removal of node, or its move of node or an ancestor, explains that.
 func (s *Scanner) flagUnrecordedAbsence(node *tree.Node) {
 	if s.Stubs == nil {
 		return
 	}
-	isRecorded := s.GetRecordedChange(node)&stub.Removed != 0
-	for moved := node; !isRecorded && moved.ID != tree.RootID && moved.Local != nil; moved = moved.Local.Parent {
-		isRecorded = s.GetRecordedChange(moved)&stub.Moved != 0
+	isRecorded := s.GetRecordedChange(node)&(stub.Removed|stub.Moved) != 0
+	for ancestor := node.Local.Parent; !isRecorded && ancestor.ID != tree.RootID && ancestor.Local != nil; ancestor = ancestor.Local.Parent {
+		if isRecorded = s.GetRecordedChange(ancestor)&stub.Moved != 0; isRecorded {
+			s.carriedEntries = append(s.carriedEntries, carriedEntry{node, ancestor})
+		}
 	}
 	node.SetFlag(tree.Unrecorded, !isRecorded)
+}
+
+// flagLostEntries ends a scan. The move of a directory explains no absence once that directory is found.
+func (s *Scanner) flagLostEntries() {
+	for _, carried := range s.carriedEntries {
+		if carried.node.Local != nil || !carried.ancestor.IsInLocalTree() {
+			continue
+		}
+		if _, err := localfs.StatExpected(s.filesystem, carried.ancestor.GetPath(tree.Local), carried.ancestor.Fingerprint); err == nil {
+			carried.node.SetFlag(tree.Unrecorded, true)
+			s.trees.MarkChanged(carried.node)
+		}
+	}
+	s.carriedEntries = nil
 }
 
 // trackStub runs before the file node gets info. It sets tree.Unrecorded if a stub has become, or has replaced, other content without a record.
