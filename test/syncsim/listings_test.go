@@ -326,3 +326,39 @@ func TestDirectoryThatIsNoLongerSelectedIsUnloaded(t *testing.T) {
 	ben.startClient()
 	require.Len(t, w.requireConvergence(), 2)
 }
+
+func TestMovedUnlistedDirectorySurvivesItsDeletionWithEverythingInIt(t *testing.T) {
+	for _, isOnDemand := range []bool{false, true} {
+		for _, deletedPath := range []string{"jobs", "jobs/draft"} {
+			w, _ := newSimulatedWorld(t, 2)
+			ana, ben := w.devices[0], w.devices[1]
+			ana.writeFiles(snapshot{"jobs/draft/cut": "cut", "jobs/draft/audio/mix": "mix", "jobs/draft/p.fcpbundle/a": "a"})
+			ana.startClient()
+			w.runFor(10 * time.Second)
+			ben.isOnDemand, ben.listsOnDemand = isOnDemand, true
+			ben.startClient()
+			ben.openDirectories(".", "jobs")
+			w.editOffline(func() {
+				ben.moveEntry("jobs/draft", "final")
+				ana.removeEntry(deletedPath)
+			}, ana, ben)
+			w.runFor(10 * time.Second)
+			require.Equal(t, snapshot{"final/cut": "cut", "final/audio/mix": "mix", "final/p.fcpbundle/a": "a"}, w.requireConvergence())
+		}
+	}
+}
+
+func TestUnlistedDirectoryThatBecomesIgnoredNeverLooksEmpty(t *testing.T) {
+	w, _, ana, ben := startWithLazyDevice(t, snapshot{"moved/cut": "cut", "ruled/cut": "cut", ".tesseraignore": "scratch/\n"})
+	ben.writeFile("scratch/own/notes", "notes")
+	ben.moveEntry("moved", "scratch/moved")
+	ana.editFile(".tesseraignore", "scratch/\nruled/\n")
+	w.runFor(10 * time.Second)
+	ben.restartClient()
+	for _, directoryPath := range []string{"scratch/moved", "ruled"} {
+		require.ErrorContains(t, ben.waitForListing(directoryPath, listings.Listed).Err, "only on the server")
+		require.Empty(t, ben.takeSnapshot(directoryPath))
+	}
+	ben.openDirectories("scratch", "scratch/own")
+	require.Subset(t, w.readServer(), snapshot{"moved/cut": "cut", "ruled/cut": "cut"})
+}

@@ -267,7 +267,7 @@ func (e *Engine) runComponents(ctx context.Context) (idleTime time.Duration, err
 	if err := e.unloader.UnloadDirectories(); err != nil {
 		return 0, err
 	}
-	if e.HasChanges() || e.session.NeedsJournalRead() && !e.state.IsRestoreCheckPending || e.queue.HasReadyNodes() && e.jobs.HasCapacity() {
+	if e.HasChanges() || e.session.NeedsJournalRead() && !e.state.IsRestoreCheckPending && !e.listings.IsRescuing() || e.queue.HasReadyNodes() && e.jobs.HasCapacity() {
 		return 0, e.store.SaveState()
 	}
 	return min(idleTime, e.queue.GetWakeTime().Sub(e.config.Now())), e.store.SaveState()

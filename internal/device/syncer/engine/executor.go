@@ -33,10 +33,12 @@ func (e *Engine) planActions(ctx context.Context) {
 	}
 	pass := planner.New(e.trees, e.conditions)
 	planNode := func(node *tree.Node) planner.Action {
-		if e.listings.IsListingRequired() { // The last action has merged a local directory with an unlisted one.
-			return planner.Action{Kind: planner.Wait, Node: node}
+		if e.listings.MayPlan(node) { // Any action may merge a local directory with an unlisted one.
+			if action := pass.PlanNode(node); e.listings.MayPlan(action.Node) {
+				return action
+			}
 		}
-		return pass.PlanNode(node)
+		return planner.Action{Kind: planner.Wait, Node: node}
 	}
 	for actionCount := 0; actionCount < maxActionsPerStep && !e.commits.IsFull() && (priorityCount > 0 || e.jobs.HasCapacity()); priorityCount-- {
 		node := e.queue.PopNode()

@@ -77,6 +77,7 @@ const (
 	lostChangePrefix    = 'j'
 
 	departedDirectoryPrefix = 'g'
+	detachedDirectoryPrefix = 'd'
 
 	unreadDeparturePrefix = 'e'
 	backupRenamePrefix    = 'k'
@@ -220,6 +221,8 @@ type State struct {
 	RetainedFiles Table[int64, localfs.Fingerprint]
 	// DepartedDirectories has, by identity, the node that a directory has left since the last restore check.
 	DepartedDirectories Table[uint64, tree.NodeID]
+	// DetachedDirectories has, by identity, the node of each directory that left the local tree before it was listed and installed.
+	DetachedDirectories Table[uint64, tree.NodeID]
 	LostChanges         Table[tree.NodeID, fork.LostChange]
 	Trees               *tree.Tree
 	Commit              *PendingCommit
@@ -325,6 +328,9 @@ func (d *Database) Load() (*State, error) {
 		return nil, err
 	}
 	if err := errors.Join(state.DepartedDirectories.loadRecords(d.store, departedDirectoryPrefix), state.Pins.loadRecords(d.store, pinPrefix)); err != nil {
+		return nil, err
+	}
+	if err := state.DetachedDirectories.loadRecords(d.store, detachedDirectoryPrefix); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()

@@ -80,6 +80,29 @@ func (f *Follower) listDestinations(ctx context.Context, entry api.JournalEntry)
 	return destinations, nil
 }
 
+// rescueMovedDirectories lists the directories that were moved here and that entry deletes. It reports whether entry must wait for their installation.
+func (f *Follower) rescueMovedDirectories(ctx context.Context, entry api.JournalEntry) (isWaiting bool, err error) {
+	if f.Listings.IsRescuing() {
+		return true, nil
+	}
+	var nodes []*tree.Node
+	for _, change := range entry.Changes {
+		if change.Op != api.ChangeDelete || !f.isInRemoteTree(change.FileID) {
+			continue
+		}
+		deleted := f.Trees.FindByFileID(change.FileID)
+		for _, node := range f.Listings.ListMovedSubtrees(deleted) {
+			if node.HasFlag(tree.Unlisted) {
+				if err := f.listDirectories(ctx, []listings.Query{{Directory: node, Depth: listings.Subtree}}); err != nil {
+					return false, err
+				}
+			}
+		}
+		nodes = append(nodes, f.Listings.ListMovedSubtrees(deleted)...)
+	}
+	return len(nodes) > 0 && f.Listings.StartRescue(nodes), nil
+}
+
 // listAncestors adds the directory fileID to the remote tree, if it is beneath the root at the cursor.
 func (f *Follower) listAncestors(ctx context.Context, fileID api.FileID) error {
 	var root api.FileInfo

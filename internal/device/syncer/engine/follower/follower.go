@@ -128,10 +128,11 @@ func (f *Follower) exchangeChanges(ctx context.Context, pushed []api.JournalEntr
 		f.Session.RequestJournalRead()
 		return f.listDueDirectories(ctx)
 	}
+	f.Listings.UpdateRescue()
 	if err := f.applyEntries(ctx, pushed); err != nil {
 		return err
 	}
-	for f.Session.NeedsJournalRead() || f.State.Cursor < f.State.CommittedSeq {
+	for !f.Listings.IsRescuing() && (f.Session.NeedsJournalRead() || f.State.Cursor < f.State.CommittedSeq) {
 		entries, err := f.Session.ReadJournal(ctx)
 		if err != nil {
 			return err
@@ -169,6 +170,10 @@ func (f *Follower) applyEntries(ctx context.Context, entries []api.JournalEntry)
 				f.Session.RequestJournalRead()
 			}
 			continue
+		}
+		if isWaiting, err := f.rescueMovedDirectories(ctx, entry); isWaiting || err != nil {
+			f.Session.RequestJournalRead()
+			return err
 		}
 		destinations, err := f.listDestinations(ctx, entry)
 		if err != nil {

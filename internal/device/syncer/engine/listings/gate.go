@@ -76,6 +76,8 @@ type Gate struct {
 	// incomplete holds the local directories that are not published, and identities those that are.
 	incomplete tree.Set
 	identities map[*tree.Node]uint64
+	// attached holds the local directories that are unlisted or being installed.
+	attached tree.Set
 	// accepted holds the unanswered requests that precede the last scan.
 	accepted []*request
 
@@ -88,7 +90,10 @@ type Gate struct {
 
 // NewGate returns a Gate that knows no complete directory yet.
 func NewGate(config GateConfig) *Gate {
-	gate := &Gate{GateConfig: config, incomplete: tree.Set{config.Trees.Root(): {}}, identities: map[*tree.Node]uint64{}, useTimes: map[uint64]time.Time{}}
+	gate := &Gate{
+		GateConfig: config, incomplete: tree.Set{config.Trees.Root(): {}}, attached: tree.Set{},
+		identities: map[*tree.Node]uint64{}, useTimes: map[uint64]time.Time{},
+	}
 	if config.IsOnDemand {
 		root, _ := config.Filesystem.Stat(".") // The scan reports the error.
 		gate.rootIdentity = root.Identity
@@ -143,6 +148,7 @@ func (g *Gate) TrackDirectory(node *tree.Node) {
 		return
 	}
 	isIncomplete := node.Local != nil && node.HasFlag(tree.Unlisted|tree.Installing)
+	g.trackDetachment(node)
 	identity, isPublished := g.identities[node]
 	isWithdrawn := isPublished && (isIncomplete || node.Local == nil || identity != node.Fingerprint.Identity)
 	g.incomplete.SetMembership(node, node.Local != nil && !node.HasFlag(tree.Unlisted) && (isWithdrawn || !isPublished))
@@ -155,6 +161,30 @@ func (g *Gate) TrackDirectory(node *tree.Node) {
 	if isIncomplete {
 		delete(g.useTimes, node.Fingerprint.Identity)
 	}
+}
+
+// trackDetachment records an incomplete directory that leaves the local tree, and may still be on disk at an ignored path.
+func (g *Gate) trackDetachment(node *tree.Node) {
+	_, isRecorded := g.State.DetachedDirectories.FindRecord(node.Fingerprint.Identity)
+	switch {
+	case node.Local != nil && isRecorded:
+		g.State.DetachedDirectories.DeleteRecord(node.Fingerprint.Identity)
+	case node.Local == nil && g.attached.Contains(node) && node.HasFlag(tree.Unlisted|tree.Installing) && node.Fingerprint.Identity != 0:
+		g.State.DetachedDirectories.SetRecord(node.Fingerprint.Identity, node.ID)
+	}
+	g.attached.SetMembership(node, node.Local != nil && node.HasFlag(tree.Unlisted|tree.Installing))
+}
+
+// admitOmittedDirectory takes a request for a directory that is not synced. One that was never complete would look empty, so it is removed instead.
+// If it has entries, only the first request fails. From then on it is a directory of this device alone.
+func (g *Gate) admitOmittedDirectory(current *request) error {
+	if _, isIncomplete := g.State.DetachedDirectories.FindRecord(current.Identity); isIncomplete {
+		g.State.DetachedDirectories.DeleteRecord(current.Identity)
+		_ = g.Filesystem.RemoveDirectory(current.Path)
+		return errors.New("it became ignored before its entries were downloaded; they are only on the server")
+	}
+	g.RecordNewDirectory(current.Identity)
+	return nil
 }
 
 // AcceptRequests precedes the scan of a step, which therefore covers the path of each accepted request.
@@ -220,11 +250,6 @@ func (g *Gate) PrioritizeRequests() {
 		current.results <- result
 		return true
 	})
-}
-
-// isMissing reports whether the remote entry of node has yet to be created on disk.
-func (g *Gate) isMissing(node *tree.Node) bool {
-	return node.Local == nil && node.Synced == nil && !g.Trees.IsOccupied(tree.Local, node.Remote.Location) && !g.Selection.IsExcluded(node)
 }
 
 // listAwaitedChildren returns the missing children of directory that current is about.
@@ -306,14 +331,15 @@ func (g *Gate) checkRequest(current *request) (isDone bool, err error) {
 			return false, err
 		case info.Identity != current.Identity || info.Kind != localfs.KindDirectory:
 			return false, localfs.ErrChanged
-		case g.Scanner.IsOmitted(current.Path, info): // The server has no part in it.
-			g.RecordNewDirectory(current.Identity)
-			return true, nil
+		case g.Scanner.IsOmitted(current.Path, info):
+			err = g.admitOmittedDirectory(current)
+			return err == nil, err
 		}
 		g.Inbox.RequestScan(current.Path, false)
 		return false, nil
 	}
 	if _, isPublished := g.identities[directory]; isPublished {
+		g.RecordNewDirectory(current.Identity) // After an exchange, the former node of that identity may have withdrawn it.
 		return true, nil
 	}
 	if directory.HasFlag(tree.Unlisted) {

@@ -64,6 +64,7 @@ type Tracker struct {
 	isSweepDue, isRootPinned bool
 	selectionVersion         int
 	prefetch                 prefetcher
+	rescue                   rescue
 }
 
 // NewTracker returns a Tracker that tracks no node yet.
@@ -219,6 +220,11 @@ func (t *Tracker) TakeQueries(hasBackgroundQueries bool) (queries []Query) {
 		addQuery(query)
 	}
 	return queries
+}
+
+// isMissing reports whether the remote entry of node has yet to be created on disk.
+func (t *Tracker) isMissing(node *tree.Node) bool {
+	return node.Local == nil && node.Synced == nil && !t.Trees.IsOccupied(tree.Local, node.Remote.Location) && !t.Selection.IsExcluded(node)
 }
 
 // RecordOverflow takes a bounded query whose listing has more than one page.

@@ -75,7 +75,9 @@ func (u *Unloader) UnloadDirectories() error {
 			if child.Local != nil && u.Disk.DeleteLocal(child) != nil {
 				break
 			}
-			u.Trees.SetRemote(child, nil)
+			if u.Trees.SetRemote(child, nil); child.IsDirectory() {
+				u.State.DetachedDirectories.DeleteRecord(child.Fingerprint.Identity)
+			}
 		}
 	}
 	return nil
