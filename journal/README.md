@@ -78,6 +78,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Feeds that carry only watched namespaces](filtered-feeds.md)
 - [Load shedding](load-shedding.md)
 - [Admission by queueing delay](admission-by-queueing-delay.md)
+- [Diverting devices from a slow gateway](diversion.md)
+- [Where a save's time goes on 400 storage nodes](where-the-time-goes.md)
 - [Credit from the disks](storage-credit.md)
 - [Resuming TLS sessions between nodes](node-session-resumption.md)
 - [Charging a commit for its deliveries](delivery-limits.md)

@@ -9,3 +9,89 @@ On one machine, `peak` has 10 storage nodes, 5 metadata nodes and a loopback net
 3. Do gateways still send devices to each other without a fault (W4)?
 
 The smallest cluster that answers them is the target's own: the cost per save grows with the numbers of gateways, shards and storage nodes.
+
+## Method
+
+25 machines run 16 storage nodes each, 15 are metadata nodes and 16 gateways, all with 4 cores. Ten machines with 8 cores run 20 workers of `peak`, with 60,000 devices and `--split-watchers 50ms`.
+Every run starts an empty cluster with 64 shards, 4,096 partitions and five failure domains. The machines are virtual and share their hosts with others. Their traffic passes a tunnel that uses their own cores, and their processors differ by up to a factor of 2.
+
+Each machine's `/proc/stat`, network and disk counters were read every second, and the servers' histograms every 10 s. Round trips are TCP connection times under load.
+A p99 of devices is the median of the p99 of each second, unless a table says otherwise. **Steal** is time for which a virtual core was runnable and its host ran something else.
+The hosts differed between allocations, so only runs on the same allocation compare. On the first, a fifth of the machines had 40 to 65% steal.
+
+## The table, before any change
+
+The code is 37af2ca3 with the phase histograms. Each column is one run. Times are in ms. Three values are the p99 at the median machine, at the 90th percentile of machines, and at the slowest one.
+
+| | 9,000/s, quieter hosts | 18,000/s, quieter hosts | 9,000/s, crowded hosts |
+|---|---|---|---|
+| **A save: median; p99** | **21; 101** | **34; 178** | **46; 608** |
+| The limit for the median | 10 | 11 | 18 |
+| One round trip from a device: median; p99 | 2.7; 43 | 2.9; 45 | 4.3; 154 |
+| Storing blocks, at the gateways: median; p99 | 8.8; 72 | 14; 128 | 20; 357 |
+| … by gateway | 70, 81, 89 | 121, 145, 230 | 245, 734, 981 |
+| … of which a disk's queue and fsync: median; p99 | 0.8; 10 | 1.0; 17 | 1.2; 56 |
+| … by storage machine | 4, 16, 98 | 8, 43, 63 | 14, 126, 817 |
+| The commit, at the gateways: median; p99 | 7.0; 29 | 13; 65 | 12; 142 |
+| … by gateway | 26, 40, 44 | 44, 59, 147 | 53, 295, 601 |
+| … of which the Raft round: median; p99 | 3.5; 15 | 7.7; 31 | 6.0; 28 |
+| … by metadata machine | 11, 19, 29 | 32, 32, 38 | 21, 44, 47 |
+| Steal of the slowest gateway; of the median one | 28%; 6% | 39%; 6% | 62%; 5% |
+| Steal of the slowest storage machine; of the median one | 34%; 5% | 13%; 3% | 65%; 12% |
+| Server CPU per save: gateway, storage, metadata | 1.55, 2.19, 1.72 | 0.91, 1.81, 0.84 | 1.65, 2.88, 1.81 |
+| Failed requests | 0 | 0 | 34 |
+
+**The limit** is four median round trips and two fsyncs, as measured in that run: device to gateway, gateway to storage, gateway to leader, and leader to follower.
+The probe from gateways to storage also stands for the one to the leader. No p99 can be below that of the device's own round trip, which includes the steal of the load machines.
+
+These are the shares of the cores' time on the 90% of machines that were least busy, in percent, on the quieter hosts at 9,000 and 18,000 saves/s.
+
+| Role | Tessera, with its system calls | Sending: the tunnel | Other kernel work | Waiting for the disk | Steal | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Gateways | 22, 26 | 11, 12 | 12, 15 | 0, 0 | 7, 6 | 48, 41 |
+| Storage | 19, 31 | 8, 11 | 10, 17 | 4, 5 | 6, 3 | 54, 32 |
+| Metadata | 26, 25 | 9, 7 | 10, 7 | 4, 2 | 5, 4 | 46, 55 |
+
+## What it shows
+
+- **It is the tail, and the last machines are last because their hosts starve them.** They had no more work than the others. A slow gateway delays every save of its devices, and a slow storage machine every chain that it is in.
+- **The chain hid the slow node.** A small block passed three nodes in turn. The first hedge round only found out which one was slow, and the second used a standby.
+- **A starved gateway kept its devices.** Its delay stayed under the 250 ms that would move them, while its admission deferred their saves for seconds. On the crowded hosts, 18,000 saves/s failed 3,978 requests in 30 s.
+  247be6d on the same machines had a p99 of 349 ms at 9,000 saves/s, which is better, and failed 24,739 requests at 18,000.
+- **Metadata nodes did not batch.** Each led 600 commits a second, below the rate at which rounds start, so 9,000 commits made 7,600 Raft entries.
+- Gateways did not cascade in any run (W4). Only starved ones sent all their devices away.
+
+## Changes
+
+One run each, in this order, on the quieter hosts. The second row ran last.
+
+| Version | p99 at 9,000/s | At 18,000/s | Blocks' p99 | CPU per save at 9,000/s | Median |
+|---|--:|--:|---|--:|--:|
+| [Diversion](diversion.md), parallel writes up to 64 KiB, and reads that avoid a slow member | 82 | 149 | 45; 78 | 5.55 | 18 |
+| None of them | 101 | 178 | 72; 128 | 5.46 | 21 |
+| With those three, rounds of 8 ms from 390 commits/s (chosen) | 78 | 147 | 49; 87 | 4.98 | 24 |
+| With those three, rounds of 16 ms from 400 commits/s | 100 | 153 | 59; 94 | 4.64 | 31 |
+
+Parallel writes ran alone on the crowded hosts. The median gateway's p99 for blocks fell from 245 to 96 ms, and the storage machines' tunnel time by a sixth.
+That run was still the worst of all, with a p99 of 9 s, because two starved gateways held busy writers. The order of reads has no run of its own.
+
+**Rejected: extending segments with zeros,** so that an fsync writes no metadata. A loop of 10 kB appends took 0.20 against 0.34 to 0.41 ms, and I expected a fifth of the storage machines' time.
+At a node's real rate, one write in 5 ms, it took 1.0 to 1.6 against 1.0 to 1.8 ms, with nearly as many context switches. This ext4 has no journal and writes the inode anyway. A journaling filesystem was not tried.
+
+## At the limits
+
+One run each with the chosen version, on the quieter hosts. None broke a promise.
+
+| Load | Outcome | What limits it |
+|---|---|---|
+| 27,000 saves/s | p99 506 ms, no failure | Storage machines are 83% busy. Blocks take 51 ms at the median and commits 22 |
+| 36,000 offered for 20 s | 33,700 acknowledged per second, 5,282 failures, and the SLO 7 s after the load fell | The same. 99% of the failures are in the group with the busiest writers |
+| All 60,000 devices reconnect after 2 s | No failure, 6 s outside the SLO, and a p99 of 1.2 s for devices that stayed connected. 247be6d: none, 5 s and 0.5 s. This run had the old rounds | The backlog arrives at 22,000 saves/s. No controller sees the run queues of storage machines, so it delays everyone (T190) |
+| Two of five domains are killed at 9,000 saves/s | No failure, the latest delivery after 3.1 s, and 19 s outside the SLO | See below |
+
+**After the mass failure,** acknowledgements fell to 2,700 a second for 2 s. The control leader was then sending 440 MB of maps, as fast as its link allows, and writes wait for the new partition versions.
+Every node receives all partitions. On one machine, such a change was 104 kB for each node, most nodes fetched it twice, and the reconciliation reports added 135 kB.
+For the next 15 s the storage machines were saturated: the repair planner's scans took 15% of their time, handshakes 10% and heartbeats with their maps 8%. The planner now skips unchanged partitions.
+
+**On one machine,** `reconnect` at full size ran six times on a host that withheld 3 to 6 of 32 cores. Every run broke P7, with deliveries of up to 10 s, and failed 9,632 to 72,370 requests.
+Three of those runs had shorter target delays for handshakes and retries (20 and 25 ms), which changed nothing measurable.
