@@ -89,6 +89,19 @@ One run each with the chosen version, on the quieter hosts. None broke a promise
 | All 60,000 devices reconnect after 2 s | No failure, 6 s outside the SLO, and a p99 of 1.2 s for devices that stayed connected. 247be6d: none, 5 s and 0.5 s. This run had the old rounds | The backlog arrives at 22,000 saves/s. No controller sees the run queues of storage machines, so it delays everyone (T190) |
 | Two of five domains are killed at 9,000 saves/s | No failure, the latest delivery after 3.1 s, and 19 s outside the SLO | See below |
 
+**Toward 27,000 saves/s.** At that rate a fifth of the writes are hedged and a third go to a standby, whose handoff then takes 13% of the storage nodes' time. Three cumulative changes ran once each, on a third allocation with up to 65% steal.
+None came near the SLO, and the hosts varied more than the versions, so none was kept. The machines spend 1.5 ms and three fsyncs on a save that no other save shares, and only fewer requests per save would change that.
+
+| Version | Blocks: median; p99, ms | Storage CPU per save, ms | Storage machines busy | Save p99, ms |
+|---|---|--:|--:|--:|
+| As chosen | 43; 318 | 1.58 | 82% | 905 |
+| A node waits up to 12 ms for a batch from 150 writes a second | 33; 216 | 1.54 | 76% | 2,441 |
+| And the hedge delay may reach 40 times the lower quartile | 51; 329 | 1.53 | 81% | 1,028 |
+| And handoffs wait for 40 s | 38; 237 | 1.39 | 74% | 1,130 |
+
+The p99 of devices far exceeds that of the phases, although gateways deferred under 40 requests a second. The slow saves are in the group with the busiest writers, which make 1% of the saves each.
+I first suspected the deferrals. More likely those writers reach the generator's limit on their concurrent requests, which assumes the SLO.
+
 **After the mass failure,** acknowledgements fell to 2,700 a second for 2 s. The control leader was then sending 440 MB of maps, as fast as its link allows, and writes wait for the new partition versions.
 Every node receives all partitions. On one machine, such a change was 104 kB for each node, most nodes fetched it twice, and the reconciliation reports added 135 kB.
 For the next 15 s the storage machines were saturated: the repair planner's scans took 15% of their time, handshakes 10% and heartbeats with their maps 8%. The planner now skips unchanged partitions.
