@@ -20,6 +20,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
@@ -32,6 +33,9 @@ const (
 	stepTimeout = 5 * time.Second
 	// A split is aborted once its child has not answered for childTimeout, because its parent logs changes meanwhile.
 	childTimeout = 5 * time.Minute
+	// removalTimeout replaces childTimeout while an initial voter of the child is being removed. The child may need that
+	// voter to elect its first leader, and the removal waits for the child.
+	removalTimeout = 3 * stepTimeout
 	// A step that keeps failing is logged once in each warningInterval.
 	warningInterval = 10 * time.Second
 )
@@ -154,10 +158,11 @@ func (c *Coordinator) runSplit(ctx context.Context, split routing.Split) {
 	logger := c.Logger.With("split_id", split.ID, "parent_group", split.Parent+1, "child_group", split.Child+1)
 	childAnswerTime, warningTime := time.Now(), time.Now()
 	for c.IsLeader() && slices.Contains(c.Control.Map().PendingSplits, split) {
-		if time.Since(childAnswerTime) > childTimeout/2 && c.probeChild(ctx, split) {
+		timeout := getChildTimeout(c.Control.Map(), split)
+		if time.Since(childAnswerTime) > timeout/2 && c.probeChild(ctx, split) {
 			childAnswerTime = time.Now()
 		}
-		err := c.advanceSplit(ctx, split, time.Since(childAnswerTime) > childTimeout)
+		err := c.advanceSplit(ctx, split, time.Since(childAnswerTime) > timeout)
 		if err == nil {
 			logger.Info("split ended", "is_abandoned", !slices.Contains(c.Control.Map().Splits, split))
 			return
@@ -170,6 +175,17 @@ func (c *Coordinator) runSplit(ctx context.Context, split routing.Split) {
 			warningTime = time.Now()
 		}
 	}
+}
+
+func getChildTimeout(current *clustermap.Map, split routing.Split) time.Duration {
+	isLeaving := func(nodeID string) bool {
+		member := current.Nodes[nodeID]
+		return member == nil || member.IsDraining || member.State == placement.Removed
+	}
+	if split.Child < current.ShardCount() && slices.ContainsFunc(current.Groups[split.Child+1].InitialVoters, isLeaving) {
+		return removalTimeout
+	}
+	return childTimeout
 }
 
 func (c *Coordinator) probeChild(ctx context.Context, split routing.Split) bool {

@@ -21,7 +21,7 @@ func (s *Survey) CheckGroupsCanReplace(nodeID string) error {
 			replica := FindReplica(host, uint32(groupID))
 			members = slices.Concat(members, replica.GetMembers(), replica.GetWaitingFor())
 		}
-		if _, leader := s.FindLeader(uint32(groupID)); leader == nil && !s.isUnused(groupID) && (len(members) == 0 || slices.Contains(members, nodeID) || slices.Contains(desired.Voters, nodeID)) {
+		if _, leader := s.FindLeader(uint32(groupID)); leader == nil && !s.isUnused(groupID) && !s.isUnformedChild(groupID) && (len(members) == 0 || slices.Contains(members, nodeID) || slices.Contains(desired.Voters, nodeID)) {
 			groupIDs = append(groupIDs, groupID)
 		}
 	}

@@ -51,6 +51,13 @@ func (s *Survey) isUnused(groupID int) bool {
 	return groupID != control.GroupID && groupID < len(s.Map.Groups) && !isPending && !s.Map.GetRoutes().IsRouted(groupID-1)
 }
 
+// isUnformedChild reports whether a group is not routed, and no node that has answered has applied an entry of it.
+// A replica is created at index 1.
+func (s *Survey) isUnformedChild(groupID int) bool {
+	hasApplied := func(host *controlpb.HostStatus) bool { return FindReplica(host, uint32(groupID)).GetAppliedIndex() > 1 }
+	return groupID != control.GroupID && !s.Map.GetRoutes().IsRouted(groupID-1) && !slices.ContainsFunc(s.Hosts, hasApplied)
+}
+
 // ListGroupsToRecover returns the IDs below CountGroups, without the unused groups of which no node has a replica.
 func (s *Survey) ListGroupsToRecover() (groupIDs []uint32) {
 	for groupID := range s.CountGroups() {

@@ -50,6 +50,16 @@ func TestChildWithoutALeaderRaisesAnAlarmOnceItIsRouted(t *testing.T) {
 	require.Equal(t, 1, countAlarms())
 }
 
+func TestOnlyAChildWithEntriesPreventsTheRemovalOfItsVoter(t *testing.T) {
+	s := newUnformedChildSurvey()
+	s.Map.PendingSplits = []routing.Split{{ID: 1, Child: 1}}
+	require.NoError(t, s.CheckGroupsCanReplace("first"))
+	s.Map.Splits = s.Map.PendingSplits
+	require.Error(t, s.CheckGroupsCanReplace("first"))
+	s.Map.Splits, s.Hosts[0].Replicas = nil, append(s.Hosts[0].Replicas, &controlpb.ReplicaStatus{Group: 2, AppliedIndex: 2})
+	require.Error(t, s.CheckGroupsCanReplace("first"), "the child may be active")
+}
+
 func TestDisplacedReplicasAddNoGroup(t *testing.T) {
 	s := newUnformedChildSurvey()
 	s.Hosts = append(s.Hosts, &controlpb.HostStatus{NodeId: "second", Lineage: new(uint64(7)), Replicas: []*controlpb.ReplicaStatus{{Group: 5}}})

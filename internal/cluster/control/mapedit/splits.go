@@ -61,6 +61,13 @@ func (b *Builder) startSplit(parent int, first, last uint64) error {
 	if _, err := routes.WithSplit(split); err != nil {
 		return rpc.Errorf(rpc.FailedPrecondition, "cannot split group %d: %v", parent+1, err)
 	}
+	// A new group elects no leader until each of its initial voters has answered. Routers do not repeat
+	// rpc.Overloaded, so the message reaches the caller, with a status that permits a retry.
+	for _, nodeID := range b.Groups[parent+1].Voters {
+		if !b.IsUp(nodeID) {
+			return rpc.Errorf(rpc.Overloaded, "cannot split group %d while its voter %q is down; start that node, or remove it", parent+1, nodeID)
+		}
+	}
 	b.placeChild(split, true)
 	b.PendingSplits = append(slices.Clip(b.PendingSplits), split)
 	return nil

@@ -89,6 +89,16 @@ func TestPublishAddsTheGroupsThatAForcedRecoveryLost(t *testing.T) {
 	require.Equal(t, placement.Group{Voters: b.Groups[1].Voters, PreferredLeader: b.Groups[1].PreferredLeader}, b.Groups[4])
 }
 
+func TestSplitIsRefusedWhileAVoterOfItsParentIsDown(t *testing.T) {
+	b := newSplittableBuilder(t)
+	voter := *b.Nodes[b.Groups[1].Voters[0]]
+	voter.State = placement.Down
+	b.PutNode(voter)
+	require.ErrorContains(t, b.startSplit(0, 4, 4), voter.ID)
+	require.Empty(t, b.PendingSplits)
+	require.Equal(t, 2, b.ShardCount())
+}
+
 func TestSplitNeedsAFinalizedCluster(t *testing.T) {
 	b := newSplittableBuilder(t)
 	b.FinalizedVersion = 0
