@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
@@ -19,6 +21,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 )
@@ -61,7 +64,7 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 		}
 		if other, err := openOtherDirectory(ctx, f.config.Client, rootPath); err == nil {
 			others[rootPath] = other
-			defer other.filesystem.Close()
+			defer other.root.Close()
 		}
 	}
 	destinations, previous := map[uint64]holds.Destination{}, f.arrivals
@@ -92,7 +95,7 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 		// A directory that syncs the same entries has a copy of each.
 		isReplica := other.Namespace == source.Namespace && (other.RootID == source.RootID || other.RootID == 0 || source.RootID == 0)
 		other.walkTree(".", 0, func(entryPath string, info localfs.Info, ancestorChangeTime int64) {
-			for departure := range index.ListMatches(info) {
+			for departure := range index.ListMatches(info, other.isOnDemand) {
 				isUnrelated := isReplica && departure.Identity != info.Identity || other.isIgnored(entryPath, info) && !departure.IsMove(info, ancestorChangeTime)
 				if !isUnrelated && !other.isCommitted(ctx, entryPath, info, true) {
 					addArrival(departure, arrival{rootPath, entryPath}, other.isPending(entryPath, info))
@@ -106,8 +109,11 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 // otherDirectory is a directory of another process, during one search.
 type otherDirectory struct {
 	Binding
-	sdk        *client.Client
-	filesystem localfs.Root
+	sdk  *client.Client
+	root localfs.Root
+	// filesystem is root, with the logical sizes of stubs if isOnDemand is set.
+	filesystem localfs.Filesystem
+	isOnDemand bool
 	// These run at most once.
 	loadRules           func() ignore.Rules
 	findRemoteRoot      func() (string, error)
@@ -131,13 +137,30 @@ func openOtherDirectory(ctx context.Context, sdk *client.Client, rootPath string
 		return ignore.ParseRules(patterns, binding.ExcludedPaths).WithOnlyPaths(binding.OnlyPaths)
 	})
 	other.findRemoteRoot = sync.OnceValues(func() (string, error) { return binding.FindRemoteRoot(ctx, sdk) })
-	other.isRunning = sync.OnceValue(func() bool { return ipc.IsListening(rootPath) })
+	other.isRunning = sync.OnceValue(func() bool {
+		// A drive listens at its mount point. The engine of a backing directory runs while that has unsent changes.
+		return ipc.IsListening(rootPath) || other.isOnDemand && isDatabaseLocked(rootPath)
+	})
 	other.isSynced = sync.OnceValue(func() bool {
 		report, err := GetStatus(ctx, rootPath)
 		return err == nil && report.State == status.Synced
 	})
-	other.filesystem, err = localfs.OpenRootForReading(rootPath)
-	return other, err
+	if other.root, err = localfs.OpenRootForReading(rootPath); err != nil {
+		return nil, err
+	}
+	config := engine.Config{Filesystem: other.root, Namespace: binding.Namespace, IsReadOnly: true}
+	if other.filesystem = other.root; openBackingDirectory(&config) == nil && config.Stubs != nil {
+		other.filesystem, other.isOnDemand = config.Stubs, true
+	}
+	return other, nil
+}
+
+// isDatabaseLocked reports whether an engine has the state of rootPath open. One that starts meanwhile waits for the lock.
+func isDatabaseLocked(rootPath string) bool {
+	lock := flock.New(Directory{Path: rootPath}.getStatePath(databaseLockName))
+	defer lock.Close()
+	isAcquired, err := lock.TryLock()
+	return err == nil && !isAcquired
 }
 
 // walkTree skips the directories that it cannot read. ancestorChangeTime is as for scanner.Departure.IsMove, or 0 for the root.

@@ -15,6 +15,8 @@ type Departure struct {
 	// Stamp is zero unless the entry is a file.
 	Stamp   Stamp
 	mountID uint64
+	// isOnDemand means that the entry was in the backing directory of a drive.
+	isOnDemand bool
 	// linkCount is 0 if the entry left before the first scan.
 	linkCount uint32
 	// presenceTime is when the entry had not yet left, in Unix nanoseconds.
@@ -52,7 +54,7 @@ func (s *Scanner) DescribeDeparture(node *tree.Node) Departure {
 	for departure.Device = volume.Device; volume.ID != tree.RootID && volume.Local != nil && !volume.HasFlag(tree.MountPoint); {
 		volume = volume.Local.Parent
 	}
-	departure.mountID = s.verifiedMounts[volume].id
+	departure.mountID, departure.isOnDemand = s.verifiedMounts[volume].id, s.Stubs != nil
 	if node.Kind == localfs.KindFile {
 		departure.Stamp = Stamp{node.Synced.Size, node.Synced.ModifiedTime}
 	}
@@ -94,7 +96,8 @@ func NewDepartureIndex(departures []Departure) DepartureIndex {
 }
 
 // ListMatches yields the departures that have the identity of info, or its size and mtime on another mount, which no rename reaches.
-func (x DepartureIndex) ListMatches(info localfs.Info) iter.Seq[Departure] {
+// Nor does a rename enter or leave the backing directory of a drive. isOnDemand means that info is in one.
+func (x DepartureIndex) ListMatches(info localfs.Info, isOnDemand bool) iter.Seq[Departure] {
 	return func(yield func(Departure) bool) {
 		if departure, isFound := x.byIdentity[info.Identity]; isFound && (departure.Device == 0 || departure.Device == info.Device) && !yield(departure) {
 			return
@@ -102,7 +105,7 @@ func (x DepartureIndex) ListMatches(info localfs.Info) iter.Seq[Departure] {
 		stamp := Stamp{info.Size, info.ModifiedTime}
 		for offset := int64(-1); offset <= 1 && info.Kind == localfs.KindFile; offset++ {
 			for _, departure := range x.byBucket[stamp.getBucket(offset)] {
-				mayBeMove := info.HasWeakIdentity || info.Device != departure.Device || info.MountID != departure.mountID
+				mayBeMove := isOnDemand || departure.isOnDemand || info.HasWeakIdentity || info.Device != departure.Device || info.MountID != departure.mountID
 				if mayBeMove && slices.Contains(departure.Stamp.ListRoundings(), stamp) && !yield(departure) {
 					return
 				}

@@ -120,7 +120,7 @@ func (s *Scanner) FindOmittedPaths(departures []Departure) map[uint64]string {
 
 // searchSubtree takes 0 as ancestorChangeTime for an entry whose parent is synced.
 func (s *Scanner) searchSubtree(index DepartureIndex, entryPath string, info localfs.Info, ancestorChangeTime int64) {
-	for departure := range index.ListMatches(info) {
+	for departure := range index.ListMatches(info, s.Stubs != nil) {
 		if departure.IsMove(info, cmp.Or(ancestorChangeTime, math.MaxInt64)) {
 			s.omittedPaths[departure.Identity] = entryPath
 		}
