@@ -139,6 +139,18 @@ func TestARenderIsPrefetchedAndOnlyItsChangedBlocksFollowTheClose(t *testing.T) 
 			ana.writeOpenFile("a.mov", 20, "index"+content[20:])
 			return "a.mov", content[:20] + "index" + content[20:]
 		}},
+		"index moved before the upload has caught up": {maxFetchedCount: 25, finish: func(ana, _ *device) (string, string) {
+			final := content[:20] + "index" + content[20:] + generateBlocks(3, 20)
+			ana.writeOpenFile("a.mov", 0, final)
+			ana.intercept = func(operation, _ string) error {
+				if operation != "upload" {
+					return nil
+				}
+				ana.intercept = nil
+				return errUnreachable // The stream pauses until after the hash.
+			}
+			return "a.mov", final
+		}},
 		"flipped bit in the prefetch": {maxFetchedCount: 1, finish: func(_, ben *device) (string, string) {
 			for prefetchPath, data := range ben.readPrefetches() {
 				damaged := []byte(data)

@@ -69,9 +69,9 @@ func (m *Manager) hashRevision(ctx context.Context, file *File, source io.Reader
 		hasher.Sum = file.Stream.hashes.computeHash
 	}
 	var previous block.List
-	if sent.Size() >= size-size/8 {
+	if sent.Size() >= size-size/8 || file.Remote.Content.ID.IsZero() {
 		previous = sent // The writer may have moved them since, to put an index at the start.
-	} else if m.Chunking.CanRealign(size) && !file.Remote.Content.ID.IsZero() {
+	} else if m.Chunking.CanRealign(size) {
 		if previous, err = m.findVersionBlocks(ctx, file.Remote); err != nil {
 			return nil, err
 		}
