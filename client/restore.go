@@ -55,8 +55,9 @@ type RestorePlan struct {
 	namespace           api.NamespaceID
 	historyID           string
 	pastSeq, currentSeq api.Seq
-	restorations        []RestoreChange
-	trees               treePair
+	// visit and trees are set while the changes of a restore to a seq are listed.
+	visit changeVisitor
+	trees treePair
 	// checksLogs is set for an undeletion, which leaves existing logs as they are. Other plans include them, possibly in another commit.
 	checksLogs bool
 	// movedRoot is the past state of the restored directory if that now has another path.
@@ -66,18 +67,34 @@ type RestorePlan struct {
 // GetPastSeq returns the seq whose state the plan restores.
 func (p *RestorePlan) GetPastSeq() api.Seq { return p.pastSeq }
 
-// Restore is PlanRestore followed by RestorePlan.Apply.
+// Restore is NewRestoreJob followed by RestoreJob.Run.
 func (c *Client) Restore(ctx context.Context, past Location) (TreeResult, error) {
-	plan, err := c.PlanRestore(ctx, past)
+	job, err := c.NewRestoreJob(ctx, past)
 	if err != nil {
 		return TreeResult{}, err
 	}
-	return plan.Apply(ctx)
+	result, err := job.Run(ctx)
+	return result.TreeResult, err
 }
 
-// PlanRestore lists the changes that return the file or directory tree at past.Path to its state at past.Seq,
-// which StatRevision selects. An entry that has been moved since keeps its path. It changes nothing.
+// PlanRestore is NewRestoreJob followed by RestoreJob.Plan. It changes nothing.
 func (c *Client) PlanRestore(ctx context.Context, past Location) (*RestorePlan, error) {
+	job, err := c.NewRestoreJob(ctx, past)
+	if err != nil {
+		return nil, err
+	}
+	return job.Plan(ctx)
+}
+
+func (c *Client) newRestorePlan(namespace api.Namespace, pastSeq api.Seq) RestorePlan {
+	return RestorePlan{
+		Changes: []RestoreChange{}, client: c, namespace: namespace.ID, historyID: namespace.HistoryID, pastSeq: pastSeq, currentSeq: namespace.Seq,
+	}
+}
+
+// NewRestoreJob prepares to return the file or directory tree at past.Path to its state at past.Seq,
+// which StatRevision selects. An entry that has been moved since keeps its path. It changes nothing.
+func (c *Client) NewRestoreJob(ctx context.Context, past Location) (*RestoreJob, error) {
 	namespace, err := c.GetNamespace(ctx, past.Namespace)
 	if err != nil {
 		return nil, err
@@ -86,41 +103,27 @@ func (c *Client) PlanRestore(ctx context.Context, past Location) (*RestorePlan, 
 	if err != nil {
 		return nil, err
 	}
-	return c.planRestoreOf(ctx, namespace, pastRoot, past)
-}
-
-func (c *Client) newRestorePlan(namespace api.Namespace, pastSeq api.Seq) *RestorePlan {
-	return &RestorePlan{
-		Changes: []RestoreChange{}, client: c, namespace: namespace.ID, historyID: namespace.HistoryID, pastSeq: pastSeq, currentSeq: namespace.Seq,
-	}
-}
-
-// planRestoreOf plans the changes that put pastRoot, an entry as of target.Seq, at target.Path.
-func (c *Client) planRestoreOf(ctx context.Context, namespace api.Namespace, pastRoot api.FileInfo, target Location) (*RestorePlan, error) {
-	currentRoot, err := c.findLocation(ctx, Location{Namespace: namespace.ID, Path: target.Path, Seq: namespace.Seq})
+	currentRoot, err := c.findLocation(ctx, Location{Namespace: namespace.ID, Path: past.Path, Seq: namespace.Seq})
 	if err != nil {
 		return nil, err
 	}
-	plan := c.newRestorePlan(namespace, target.Seq)
-	if api.FoldName(pastRoot.Path) == api.FoldName(target.Path) {
-		target.Path = pastRoot.Path
+	job := &RestoreJob{template: c.newRestorePlan(namespace, past.Seq), targetPath: past.Path}
+	if api.FoldName(pastRoot.Path) == api.FoldName(past.Path) {
+		job.targetPath = pastRoot.Path
 	} else if currentRoot.FileID == pastRoot.FileID {
-		if target.Path = currentRoot.Path; pastRoot.Kind == api.KindDirectory {
-			plan.movedRoot = pastRoot
+		if job.targetPath = currentRoot.Path; pastRoot.Kind == api.KindDirectory {
+			job.template.movedRoot = pastRoot
 		}
 	}
-	plan.trees = treePair{c.openTree(ctx, namespace.ID, pastRoot, target.Seq), c.openTree(ctx, namespace.ID, currentRoot, namespace.Seq)}
-	defer plan.trees.close()
-	if err := plan.compareEntries(pastRoot, currentRoot, target.Path); err != nil {
-		return nil, err
-	}
-	if pastRoot.Kind == api.KindFile {
-		if err := plan.compareCompanions(ctx, pastRoot, currentRoot, target.Path); err != nil {
-			return nil, err
+	job.listChanges = func(ctx context.Context, plan *RestorePlan, visit changeVisitor) error {
+		plan.visit, plan.trees = visit, treePair{c.openTree(ctx, namespace.ID, pastRoot, past.Seq), c.openTree(ctx, namespace.ID, currentRoot, namespace.Seq)}
+		defer plan.trees.close()
+		if err := plan.compareEntries(pastRoot, currentRoot, job.targetPath); err != nil || pastRoot.Kind != api.KindFile {
+			return err
 		}
+		return plan.compareCompanions(ctx, pastRoot, currentRoot, job.targetPath)
 	}
-	plan.Changes, plan.restorations = append(plan.Changes, plan.restorations...), nil
-	return plan, plan.updateLocks(ctx)
+	return job, nil
 }
 
 func (p *RestorePlan) updateLocks(ctx context.Context) (err error) {
@@ -132,8 +135,8 @@ func (p *RestorePlan) updateLocks(ctx context.Context) (err error) {
 	return err
 }
 
-func (p *RestorePlan) addDeletion(current api.FileInfo) {
-	p.Changes = append(p.Changes, RestoreChange{
+func (p *RestorePlan) addDeletion(current api.FileInfo) error {
+	return p.visit(RestoreChange{
 		Action: RestoreDelete, Path: current.Path, Kind: current.Kind, operations: []api.Operation{api.NewDeleteOperation(current, p.currentSeq)},
 	})
 }
@@ -161,7 +164,7 @@ func (p *RestorePlan) compareCompanions(ctx context.Context, pastPrimary, curren
 		if isCompanion && past.Kind == api.KindFile && current.Kind != api.KindDirectory {
 			err = p.compareEntries(past, current, companionPath)
 		} else if isCompanion && current.Kind == api.KindFile {
-			p.addDeletion(current)
+			err = p.addDeletion(current)
 		}
 		if err != nil {
 			return err
@@ -171,29 +174,30 @@ func (p *RestorePlan) compareCompanions(ctx context.Context, pastPrimary, curren
 }
 
 // compareEntries plans the changes that turn current, the entry at targetPath or zero, into past.
-func (p *RestorePlan) compareEntries(past, current api.FileInfo, targetPath string) error {
+func (p *RestorePlan) compareEntries(past, current api.FileInfo, targetPath string) (err error) {
 	if current.FileID != 0 && current.Kind != past.Kind {
-		p.addDeletion(current)
+		if err := p.addDeletion(current); err != nil {
+			return err
+		}
 		current = api.FileInfo{}
 	}
 	if current.FileID == 0 {
-		p.addUndeletion(past, targetPath)
+		err = p.addUndeletion(past, targetPath)
 	} else {
-		p.addReversion(past, current, targetPath)
+		err = p.addReversion(past, current, targetPath)
 	}
-	if past.Kind != api.KindDirectory {
-		return nil
+	if err != nil || past.Kind != api.KindDirectory {
+		return err
 	}
 	return p.trees.forEachChild(past, current, func(pastChild, currentChild api.FileInfo) error {
 		if pastChild.FileID == 0 {
-			p.addDeletion(currentChild)
-			return nil
+			return p.addDeletion(currentChild)
 		}
 		return p.compareEntries(pastChild, currentChild, path.Join(targetPath, path.Base(pastChild.Path)))
 	})
 }
 
-func (p *RestorePlan) addUndeletion(past api.FileInfo, targetPath string) {
+func (p *RestorePlan) addUndeletion(past api.FileInfo, targetPath string) error {
 	operations := []api.Operation{{Op: api.OpRestore, Path: targetPath, SourceRevision: p.pastSeq, ConflictOf: past.ConflictOf}}
 	change := RestoreChange{Action: RestoreUndelete, Path: targetPath, Kind: past.Kind, operations: operations, sourceID: past.FileID}
 	// The path of an api.OpRestore selects both its source and its target.
@@ -202,10 +206,10 @@ func (p *RestorePlan) addUndeletion(past api.FileInfo, targetPath string) {
 	} else if api.FoldName(past.Path) != api.FoldName(targetPath) {
 		change.convertUndeleteToCopy()
 	}
-	p.restorations = append(p.restorations, change)
+	return p.visit(change)
 }
 
-func (p *RestorePlan) addReversion(past, current api.FileInfo, targetPath string) {
+func (p *RestorePlan) addReversion(past, current api.FileInfo, targetPath string) error {
 	change := RestoreChange{Action: RestoreRevert, Path: targetPath, Kind: past.Kind}
 	if past.Kind != api.KindDirectory && !hasSameContent(past, current) {
 		operation := api.Operation{Op: api.OpRestore, FileID: current.FileID, BaseRevision: current.Revision, SourceRevision: p.pastSeq}
@@ -219,9 +223,10 @@ func (p *RestorePlan) addReversion(past, current api.FileInfo, targetPath string
 			Op: api.OpMove, FileID: current.FileID, BaseRevision: current.Revision, DestinationParentID: current.ParentID, Destination: pastName,
 		})
 	}
-	if len(change.operations) > 0 {
-		p.restorations = append(p.restorations, change)
+	if len(change.operations) == 0 {
+		return nil
 	}
+	return p.visit(change)
 }
 
 // CheckLocks returns a problem with api.CodeLocked if the plan has Locks.
@@ -237,21 +242,31 @@ func (p *RestorePlan) Apply(ctx context.Context) (TreeResult, error) {
 	run := restoreRun{plan: p}
 	for batch := range slices.Chunk(p.Changes, treeBatchLength) {
 		if err := run.commitBatch(ctx, slices.Clone(batch)); err != nil {
-			return run.result, fmt.Errorf("restore stopped after %d of %d changes, and repeating it continues: %w", run.result.OperationCount, len(p.Changes), err)
+			return run.result, run.describeOutcome(err, "", len(p.Changes))
 		}
-		reportTreeProgress(ctx, run.result.OperationCount+len(run.skips), len(p.Changes))
+		reportTreeProgress(ctx, run.countHandledChanges(), len(p.Changes))
 	}
-	if len(run.skips) > 0 {
-		return run.result, fmt.Errorf("restore made %d changes and skipped %d:\n%w", run.result.OperationCount, len(run.skips), errors.Join(run.skips...))
-	}
-	return run.result, nil
+	return run.result, run.describeOutcome(nil, "", len(p.Changes))
 }
 
-// restoreRun is the state of one RestorePlan.Apply.
+// restoreRun is the state of one RestorePlan.Apply or RestoreJob.Run.
 type restoreRun struct {
 	plan   *RestorePlan
 	result TreeResult
 	skips  []error
+}
+
+func (r *restoreRun) countHandledChanges() int { return r.result.OperationCount + len(r.skips) }
+
+// describeOutcome returns the error of a run that ended with err, which may be nil. countPrefix qualifies totalCount.
+func (r *restoreRun) describeOutcome(err error, countPrefix string, totalCount int) error {
+	if err != nil {
+		return fmt.Errorf("restore stopped after %d of %s%d changes, and repeating it continues: %w", r.result.OperationCount, countPrefix, totalCount, err)
+	}
+	if len(r.skips) > 0 {
+		return fmt.Errorf("restore made %d changes and skipped %d:\n%w", r.result.OperationCount, len(r.skips), errors.Join(r.skips...))
+	}
+	return nil
 }
 
 // commitBatch commits batch, which it modifies. It splits a batch that exceeds a limit of one commit.

@@ -44,6 +44,7 @@ func (c *Client) findLocation(ctx context.Context, location Location) (api.FileI
 type treeProgressKey struct{}
 
 // WithTreeProgress makes a Copy, Move or restore with the returned context call report after each of its commits.
+// The totalCount of a large restore grows as it lists its changes.
 func WithTreeProgress(ctx context.Context, report func(doneCount, totalCount int)) context.Context {
 	return context.WithValue(ctx, treeProgressKey{}, report)
 }
@@ -60,18 +61,28 @@ func hasSameContent(a, b api.FileInfo) bool {
 
 // listBlockingLocks returns the locks of other users at or beneath the folded paths in isChanged.
 func (c *Client) listBlockingLocks(ctx context.Context, namespace api.NamespaceID, isChanged map[string]bool) ([]api.Lock, error) {
+	locks, err := c.listForeignLocks(ctx, namespace)
+	return selectBlockingLocks(locks, isChanged), err
+}
+
+func (c *Client) listForeignLocks(ctx context.Context, namespace api.NamespaceID) ([]api.Lock, error) {
 	locks, err := c.ListLocks(ctx, namespace)
 	if err != nil || len(locks) == 0 {
 		return locks, err
 	}
 	identity, err := c.GetIdentity(ctx)
+	return slices.DeleteFunc(locks, func(lock api.Lock) bool { return lock.User == identity.User }), err
+}
+
+// selectBlockingLocks keeps the locks at or beneath the folded paths in isChanged, in place.
+func selectBlockingLocks(locks []api.Lock, isChanged map[string]bool) []api.Lock {
 	return slices.DeleteFunc(locks, func(lock api.Lock) bool {
 		ancestor := api.FoldName(lock.Path)
 		for ancestor != "." && !isChanged[ancestor] {
 			ancestor = path.Dir(ancestor)
 		}
-		return ancestor == "." || lock.User == identity.User
-	}), err
+		return ancestor == "."
+	})
 }
 
 // refuseLocks returns a problem with api.CodeLocked, unless locks is empty.

@@ -15,6 +15,8 @@ type treeCursor struct {
 	close    func()
 	// head is the next entry. It is zero if none has been read, or none remains.
 	head api.FileInfo
+	// isExhausted is set once no entry remains.
+	isExhausted bool
 }
 
 // openTree returns a cursor over the entries beneath root as of seq. There are none unless root is a directory.
@@ -23,7 +25,7 @@ func (c *Client) openTree(ctx context.Context, namespace api.NamespaceID, root a
 	if root.Kind != api.KindDirectory {
 		entries = func(func(api.FileInfo, error) bool) {}
 	}
-	cursor := &treeCursor{}
+	cursor := &treeCursor{isExhausted: root.Kind != api.KindDirectory}
 	cursor.readNext, cursor.close = iter.Pull2(entries)
 	return cursor
 }
@@ -33,6 +35,7 @@ func (c *treeCursor) peekChild(directory api.FileInfo) (child api.FileInfo, err 
 	for directory.Kind == api.KindDirectory {
 		if c.head.FileID == 0 {
 			if c.head, err, _ = c.readNext(); c.head.FileID == 0 {
+				c.isExhausted = true
 				break
 			}
 		}

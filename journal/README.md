@@ -115,6 +115,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The SDK's connections and failover](sdk-transport.md). **Partly superseded** by [transport-fallback](transport-fallback.md).
 - [Transfers on slow links](slow-links.md)
 - [Resuming a move between namespaces](resumable-tree-moves.md)
+- [Restoring millions of files](large-restores.md)
 - [One-way import](import.md)
 - [Downloading a tree: `get -r` and ZIP archives](tree-downloads.md)
 - [Web interface, sign-in and share links](web-interface.md)

@@ -29,6 +29,7 @@ func showTreeProgress(ctx context.Context, description string) context.Context {
 			bar = progressbar.Default(int64(totalCount), description)
 		}
 		if bar != nil {
+			bar.ChangeMax(totalCount)
 			_ = bar.Set(doneCount) // A display error must not stop the operation.
 		}
 	})

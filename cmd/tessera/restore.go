@@ -16,13 +16,6 @@ import (
 	"github.com/tessera-drive/tessera/client"
 )
 
-// restoreResult adds what stays deleted after an undeletion.
-type restoreResult struct {
-	client.TreeResult
-	OmittedPaths         []string `json:"omitted_paths,omitempty"`
-	EarlierDeletionCount int      `json:"earlier_deletion_count,omitempty"`
-}
-
 func init() {
 	var revision uint64
 	var timeText, deviceID string
@@ -41,28 +34,37 @@ Repeat an interrupted command to complete it.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	withGuardedRemote(command, func(command *cobra.Command, target remote, _ []string) error {
-		plan, err := planRestore(command, target, api.Seq(revision), timeText)
-		if err == nil && command.Flags().Changed("device") {
-			err = plan.LimitToDevice(command.Context(), deviceID)
+		job, err := newRestoreJob(command, target, api.Seq(revision), timeText)
+		if err != nil {
+			return explainNotDeleted(err)
+		}
+		ctx, seq := showTreeProgress(command.Context(), "restoring"), job.GetPastSeq()
+		var result client.RestoreResult
+		if isLimited := command.Flags().Changed("device"); isDryRun || isLimited {
+			var plan *client.RestorePlan
+			if plan, err = job.Plan(ctx); err == nil && isLimited {
+				err = plan.LimitToDevice(ctx, deviceID)
+			}
+			if err != nil {
+				return explainNotDeleted(err)
+			} else if isDryRun {
+				return errors.Join(printRestorePlan(plan, seq), plan.CheckLocks())
+			}
+			result = plan.Summarize()
+			result.TreeResult, err = plan.Apply(ctx)
+		} else {
+			result, err = job.Run(ctx)
 		}
 		if err != nil {
-			return err
+			return explainNotDeleted(err)
 		}
-		seq := plan.GetPastSeq()
-		if isDryRun {
-			return errors.Join(printRestorePlan(plan, seq), plan.CheckLocks())
-		}
-		result, err := plan.Apply(showTreeProgress(command.Context(), "restoring"))
-		if err != nil {
-			return err
-		}
-		if plan.EarlierDeletionCount > 0 {
+		if result.EarlierDeletionCount > 0 {
 			fmt.Fprintf(os.Stderr, "Files or whole directories that were deleted from it earlier are left out: %d. \"tessera ls --deleted\" lists them, and --time returns to a state that had them.\n",
-				plan.EarlierDeletionCount)
+				result.EarlierDeletionCount)
 			printLatestDeletions(command.Context(), target)
 		}
-		err = printResult(restoreResult{result, plan.OmittedPaths, plan.EarlierDeletionCount}, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestorePlan(plan))
-		if err == nil && len(plan.OmittedPaths) > 0 && deviceID == "" { // --device requests only a part of the changes.
+		err = printResult(result, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestore(result))
+		if err == nil && len(result.OmittedPaths) > 0 && deviceID == "" { // --device requests only a part of the changes.
 			err = exitError{errors.New("the undeletion is incomplete; --json lists the entries that are left out"), exitConflict}
 		}
 		return err
@@ -90,7 +92,14 @@ func printLatestDeletions(ctx context.Context, target remote) {
 	}
 }
 
-func planRestore(command *cobra.Command, target remote, seq api.Seq, timeText string) (plan *client.RestorePlan, err error) {
+func explainNotDeleted(err error) error {
+	if errors.Is(err, client.ErrNotDeleted) {
+		return newUsageError("%v; pass --revision or --time", err)
+	}
+	return err
+}
+
+func newRestoreJob(command *cobra.Command, target remote, seq api.Seq, timeText string) (_ *client.RestoreJob, err error) {
 	ctx := command.Context()
 	switch {
 	case command.Flags().Changed("time"):
@@ -98,24 +107,18 @@ func planRestore(command *cobra.Command, target remote, seq api.Seq, timeText st
 			return nil, err
 		}
 	case !command.Flags().Changed("revision"):
-		if plan, err = target.sdk.PlanUndelete(ctx, target.namespace.ID, target.path); errors.Is(err, client.ErrNotDeleted) {
-			err = newUsageError("%v; pass --revision or --time", err)
-		}
-		return plan, err
+		return target.sdk.NewUndeleteJob(ctx, target.namespace.ID, target.path)
 	case seq == 0:
 		return nil, newUsageError("--revision is 0, expected at least 1")
 	}
-	return target.sdk.PlanRestore(ctx, target.getLocation(seq))
+	return target.sdk.NewRestoreJob(ctx, target.getLocation(seq))
 }
 
-func summarizeRestorePlan(plan *client.RestorePlan) string {
-	counts := map[client.RestoreAction]int{}
-	for _, change := range plan.Changes {
-		counts[change.Action]++
-	}
+func summarizeRestore(result client.RestoreResult) string {
+	counts := result.ChangeCounts
 	summary := fmt.Sprintf("%d reverted, %d undeleted, %d deleted", counts[client.RestoreRevert], counts[client.RestoreUndelete], counts[client.RestoreDelete])
-	if len(plan.OmittedPaths) > 0 {
-		summary += fmt.Sprintf("; %d left out because another version exists, such as %q", len(plan.OmittedPaths), plan.OmittedPaths[0])
+	if len(result.OmittedPaths) > 0 {
+		summary += fmt.Sprintf("; %d left out because another version exists, such as %q", len(result.OmittedPaths), result.OmittedPaths[0])
 	}
 	return summary
 }
@@ -128,7 +131,7 @@ func printRestorePlan(plan *client.RestorePlan, seq api.Seq) error {
 		for _, lock := range plan.Locks {
 			writeRow(output, "locked", "by "+lock.User, lock.Path)
 		}
-		writeRow(output, fmt.Sprintf("Nothing was changed. A restore to seq %d would have %s.", seq, summarizeRestorePlan(plan)))
+		writeRow(output, fmt.Sprintf("Nothing was changed. A restore to seq %d would have %s.", seq, summarizeRestore(plan.Summarize())))
 	})
 }
 
