@@ -167,7 +167,9 @@ func (l *commitLoad) reportProgress(log *latencyLog) {
 		fmt.Printf("%.0f/s, p99 %d ms, max %d ms;", float64(len(latencies))/measuredDuration.Seconds(),
 			latencies[len(latencies)*99/100].Milliseconds(), slices.Max(latencies).Milliseconds())
 		for _, group := range status.Groups[1:] {
-			if group.Load != nil {
+			if group.Split != nil && group.Split.State != api.SplitFinished {
+				fmt.Print(" ", group.Split.State)
+			} else if group.Load != nil {
 				voters := strings.ReplaceAll(group.Leader+":"+strings.Join(group.Voters, ""), "metadata-", "")
 				fmt.Printf(" %s %.0f%%", voters, 100*group.Load.Utilization)
 			}
