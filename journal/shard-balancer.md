@@ -30,3 +30,18 @@ From the third row on, the new nodes join one at a time, and each clears the exe
 
 The first version discarded its samples whenever a shard had a new leader. In a real run it did not act for 60 s at 60% utilization.
 The likely cause showed in a second run, on a contended host: the detection of slow nodes reported a saturated voter among idle peers six times in 39 s, which moves leaders. An incomplete sample is now skipped instead.
+
+## Real processes
+
+`go test ./test/resharding -run '^$' -bench . -benchtime 1x`, on an idle 32-core machine. Each metadata node is pinned to one core, and 3,000 writers in a closed loop commit straight to the shards, without gateways or blocks.
+The runs used `balancer.period=5s`, and alternated three times with those without the balancer.
+
+| Benchmark | Without the balancer | With it |
+|---|---|---|
+| p99 of 200 commits/s beside a namespace at its limit, in the last 10 s | 378, 197 and 386 ms | 79, 130 and 19 ms |
+| Time until that namespace had its own group | | 30 to 50 s, during which the p99 reached 0.6, 0.9 and 1.3 s |
+
+Twelve splits of namespaces with 100,000 entries, each with 20 devices saving through gateways and 50 watching, took up to 2.3 s. No save failed. The slowest save of each run took 154, 36 and 65 ms, and the slowest delivery 598, 489 and 500 ms.
+
+My first attempt to measure twice the nodes failed. With a period of 5 s the balancer began its next split as soon as one had ended, so the 70 s held almost no steady state.
+The last 10 s had 13,200, 22,400 and 18,000 commits/s on six nodes, against 14,300 to 17,200 on three nodes after 30 s. While a saturated shard is copied, its rate falls by up to a half, and single commits took up to 5.8 s.

@@ -50,6 +50,9 @@ node count adds nodes, and --sites gives sites to a cluster that has none.`,
 			if err := restoreOptions.planLocalRestore(command, &options); err != nil {
 				return err
 			}
+			if options.ShardCount > 0 && (options.Restore != nil || localcluster.Exists(options.Directory)) {
+				fmt.Fprintln(os.Stderr, "--shards applies only to a new, empty cluster. This one keeps its shards, and splits add more.")
+			}
 			return runLocalCluster(command.Context(), options, isDemo)
 		},
 	}

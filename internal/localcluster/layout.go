@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
+	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
 	"github.com/tessera-drive/tessera/internal/transport/pki"
 )
 
@@ -58,6 +59,8 @@ func (c *Cluster) planLayout() error {
 	switch {
 	case c.DomainCount < minDomainCount:
 		return fmt.Errorf("domain count is %d; three copies need at least %d failure domains", c.DomainCount, minDomainCount)
+	case c.options.ShardCount < 0 || c.options.ShardCount > metadata.MaxInitialShardCount:
+		return fmt.Errorf("shard count is %d, expected 1 to %d", c.options.ShardCount, metadata.MaxInitialShardCount)
 	case c.options.DomainCount != 0 && c.options.DomainCount != c.DomainCount:
 		return fmt.Errorf("domain count is %d, but the cluster in %s has %d", c.options.DomainCount, c.Directory, c.DomainCount)
 	}

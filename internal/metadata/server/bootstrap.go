@@ -34,7 +34,6 @@ const (
 	bootstrapStepTimeout = 2 * time.Minute
 
 	bootstrapRetryDelay = 50 * time.Millisecond
-	maxShardCount       = 1024
 	maxPartitionCount   = 65536
 	// The default gives each storage node at least 30 memberships, so that one more or less is
 	// within 4% of the mean.
@@ -42,6 +41,9 @@ const (
 	partitionsPerNode        = 10
 	minTokenLength           = 16
 )
+
+// MaxInitialShardCount bounds BootstrapSpec.ShardCount.
+const MaxInitialShardCount = 1024
 
 // ErrAlreadyBootstrapped is returned by Bootstrap if a node already stores a cluster map.
 var ErrAlreadyBootstrapped = control.ErrAlreadyInitialized
@@ -56,7 +58,7 @@ type BootstrapSpec struct {
 	Nodes []BootstrapNode
 	// ShardCount defaults to two per node.
 	ShardCount int
-	// restoredGroupCount overrides ShardCount. Splits may have raised it above maxShardCount.
+	// restoredGroupCount overrides ShardCount. Splits may have raised it above MaxInitialShardCount.
 	restoredGroupCount int
 	// VoterCount is 3 or 5. It defaults to 5 if Nodes span five domains.
 	VoterCount int
@@ -168,8 +170,8 @@ func callEachNode(ctx context.Context, nodes []BootstrapNode, call func(ctx cont
 // Validate checks every field of spec except Nodes.
 func (spec BootstrapSpec) Validate() error {
 	switch {
-	case spec.ShardCount < 0 || spec.ShardCount > maxShardCount:
-		return fmt.Errorf("the shard count is %d, expected 1 to %d", spec.ShardCount, maxShardCount)
+	case spec.ShardCount < 0 || spec.ShardCount > MaxInitialShardCount:
+		return fmt.Errorf("the shard count is %d, expected 1 to %d", spec.ShardCount, MaxInitialShardCount)
 	case spec.PartitionCount < 0 || spec.PartitionCount > maxPartitionCount:
 		return fmt.Errorf("the partition count is %d, expected 1 to %d", spec.PartitionCount, maxPartitionCount)
 	case spec.VoterCount != 0 && spec.VoterCount != 3 && spec.VoterCount != 5:
