@@ -12,8 +12,8 @@ SLOW_PACKAGES := $(addprefix ./test/,chaos repair storage upgrade e2e access)
 DISK_BOUND_PACKAGES := $(addprefix ./test/,independent httpapi sync)
 # Each seed runs on one thread, so the race detector would only add time and memory.
 SIMULATIONS := ./internal/raft/simulation ./test/repairsim ./internal/metadata/split/simulation
-# So does each seed of these tests of ./test/syncsim. Its other tests keep the race detector for the goroutines of jobs.
-SEEDED_SYNC_TESTS := ^TestRandom|Mirror
+# So does each seed, or each point of a sweep, of these tests of ./test/syncsim. Its other tests keep the race detector for the goroutines of jobs.
+SEEDED_SYNC_TESTS := ^TestRandom|Mirror|AtAnyMoment
 # These run on one thread with the race detector, so they run again without it.
 THREADED_PACKAGES := ./internal/gateway/fanout ./internal/cluster/control/... ./internal/metadata/shard
 

@@ -3,10 +3,15 @@ package drive
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
@@ -52,8 +57,16 @@ func testCacheCleanerDeletesNothing(t *testing.T, ana, ben *device) {
 }
 
 func testLargeStubIsMovedOntoAFile(t *testing.T, ana, ben *device) {
-	take := generateText(1, 20<<20)
-	ben.saveRemoteFile("take", take)
+	const blockSize = 1024
+	take := generateText(1, (block.PageLength+100)*blockSize) // Its block list has two pages.
+	var list block.List
+	for data := range slices.Chunk([]byte(take), blockSize) {
+		list = append(list, block.New(data).Ref)
+	}
+	content, err := ben.UploadContent(t.Context(), ben.namespace, list, strings.NewReader(take), nil)
+	require.NoError(t, err)
+	_, err = ben.Commit(t.Context(), ben.namespace, client.Commit{Operations: []api.Operation{{Op: api.OpPut, Path: "take", Pages: content.Pages}}})
+	require.NoError(t, err)
 	ben.saveRemoteFile("cut", "cut")
 	ana.startDrive()
 	ana.runShell("mv take cut && touch cut")

@@ -194,6 +194,7 @@ func runAtEachOperation(t *testing.T, run func(t *testing.T, schedule func(ben *
 }
 
 func TestSaveAtAnyMomentOfAnEvictionIsAnOrdinaryEdit(t *testing.T) {
+	t.Parallel()
 	runAtEachOperation(t, func(t *testing.T, schedule func(*device, func())) {
 		w, _, _, ben := startWithDrive(t, 0, snapshot{"cut": "r1"})
 		ben.setPinned("cut", true)
@@ -209,6 +210,7 @@ func TestSaveAtAnyMomentOfAnEvictionIsAnOrdinaryEdit(t *testing.T) {
 }
 
 func TestPowerLossAtAnyMomentOfAHydrationOrEvictionCommitsNothing(t *testing.T) {
+	t.Parallel()
 	for lostChangeCount := range 3 {
 		runAtEachOperation(t, func(t *testing.T, schedule func(*device, func())) {
 			w, simulated, ana, ben := startWithDrive(t, 0, snapshot{"hydrated": "first", "evicted": "second"})
@@ -371,7 +373,8 @@ func TestRefusalForAnotherFileDoesNotAbandonAStub(t *testing.T) {
 	require.Len(t, w.listFiles(client.History, client.Query{Path: "cut"}), 2)
 }
 
-func TestChangesBetweenAPowerLossAndTheFirstScanAreCommitted(t *testing.T) {
+func TestChangesRightAfterAPowerLossAtAnyMomentAreCommitted(t *testing.T) {
+	t.Parallel()
 	runAtEachOperation(t, func(t *testing.T, schedule func(*device, func())) {
 		w, _, ana, ben := startWithDrive(t, 0, snapshot{"deleted": "first", "renewed": "r1"})
 		ben.setPinned("deleted", true)
@@ -427,7 +430,8 @@ func TestStubAtAnIgnoredPathIsHydratedBeforeItsDeletionIsCommitted(t *testing.T)
 	ben.requireCompleteFiles(ignore.FileName, "scratch/job/clip", "scratch/take")
 }
 
-func TestStubThatTakesThePathOfAFileInAJobBlocksNothing(t *testing.T) {
+func TestStubThatTakesThePathOfAFileAtAnyMomentBlocksNothing(t *testing.T) {
+	t.Parallel()
 	runAtEachOperation(t, func(t *testing.T, schedule func(*device, func())) {
 		w, _, _, ben := startWithDrive(t, unlimitedBytes, snapshot{"stub": "stub"})
 		ben.writeFile("new", "new")

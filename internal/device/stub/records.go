@@ -17,8 +17,9 @@ import (
 //
 //	kind (4), identity (8), physical identity of an alias or 0 (8), CRC-32 of the preceding bytes (4)
 const (
-	logPath    = Directory + "/records"
-	recordSize = 24
+	logPath          = Directory + "/records"
+	recordSize       = 24
+	minCompactedSize = 64 << 10
 )
 
 // Change is a set of the things that applications have done to an entry.
@@ -33,6 +34,7 @@ const (
 	Overwritten
 
 	aliasKind = 1 << 31
+	dropKind  = 1 << 30
 )
 
 type record struct {
@@ -55,6 +57,8 @@ type recordLog struct {
 	aliases     map[uint64]uint64  // From physical identity to identity.
 	lastEndSeq  uint64
 	hasLostData bool // A write has failed, so the next compaction is due.
+	// tail is not nil during a compaction, and has the records since its start.
+	tail []byte
 }
 
 func appendRecord(buffer []byte, kind uint32, identity, physicalIdentity uint64) []byte {
@@ -74,6 +78,8 @@ func openLog(filesystem localfs.Filesystem, isReadOnly bool) (*recordLog, error)
 		case !slices.Equal(encoded, appendRecord(nil, kind, identity, physicalIdentity)):
 		case kind == aliasKind:
 			log.aliases[physicalIdentity] = identity
+		case kind == dropKind:
+			delete(log.records, identity)
 		default:
 			log.getRecordLocked(identity).change |= Change(kind)
 		}
@@ -94,16 +100,19 @@ func (l *recordLog) getRecordLocked(identity uint64) *record {
 	return l.records[identity]
 }
 
-// writeRecordLocked has no result, because an unlink must work on a full volume. The record then lasts until the process ends.
-func (l *recordLog) writeRecordLocked(kind uint32, identity, physicalIdentity uint64) {
-	if l.file == nil {
+// writeLocked has no result, because an unlink must work on a full volume. The records then last until the process ends.
+func (l *recordLog) writeLocked(data []byte) {
+	if l.file == nil || len(data) == 0 {
 		return
 	}
-	if _, err := l.file.WriteAt(appendRecord(nil, kind, identity, physicalIdentity), l.size); err != nil {
+	if l.tail != nil {
+		l.tail = append(l.tail, data...)
+	}
+	if _, err := l.file.WriteAt(data, l.size); err != nil {
 		l.hasLostData = true
 		return
 	}
-	l.size += recordSize
+	l.size += int64(len(data))
 }
 
 func (l *recordLog) beginChange(identity uint64, change Change) (end func()) {
@@ -111,7 +120,7 @@ func (l *recordLog) beginChange(identity uint64, change Change) (end func()) {
 	defer l.mutex.Unlock()
 	current := l.getRecordLocked(identity)
 	if current.change&change == 0 {
-		l.writeRecordLocked(uint32(change), identity, 0)
+		l.writeLocked(appendRecord(nil, uint32(change), identity, 0))
 	}
 	current.change |= change
 	current.activeCount++
@@ -127,7 +136,7 @@ func (l *recordLog) addAlias(physicalIdentity, identity uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.aliases[physicalIdentity] = identity
-	l.writeRecordLocked(aliasKind, identity, physicalIdentity)
+	l.writeLocked(appendRecord(nil, aliasKind, identity, physicalIdentity))
 }
 
 // RecordRemoval precedes an application's unlink or rmdir of entryPath, or its rename onto entryPath.
@@ -227,41 +236,77 @@ func (f *Filesystem) CountRecords() RecordCounts {
 // If isKnown is not nil, it also forgets the aliases of the identities that are not known and have no change.
 func (f *Filesystem) DropRecords(endSeq uint64, isKnown func(identity uint64) bool) error {
 	f.hasSavedScan.Store(true)
-	f.compactionMutex.Lock()
-	defer f.compactionMutex.Unlock()
-	f.log.mutex.Lock()
-	defer f.log.mutex.Unlock()
-	maps.DeleteFunc(f.log.records, func(_ uint64, current *record) bool { return current.activeCount == 0 && current.endSeq <= endSeq })
-	if isKnown != nil {
-		maps.DeleteFunc(f.log.aliases, func(_, identity uint64) bool { return f.log.records[identity] == nil && !isKnown(identity) })
-	}
-	return f.log.compactLocked()
-}
-
-// compactLocked replaces the file, so that a crash leaves either log.
-func (l *recordLog) compactLocked() error {
-	if l.file == nil || !l.hasLostData && l.size == int64(len(l.records)+len(l.aliases))*recordSize {
+	if !f.log.dropRecords(endSeq, isKnown) {
 		return nil
 	}
+	f.compactionMutex.Lock()
+	defer f.compactionMutex.Unlock()
+	return f.log.compact()
+}
+
+func (l *recordLog) dropRecords(endSeq uint64, isKnown func(identity uint64) bool) (needsCompaction bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	var data []byte
-	for _, identity := range slices.Sorted(maps.Keys(l.records)) {
-		data = appendRecord(data, uint32(l.records[identity].change), identity, 0)
+	for identity, current := range l.records {
+		if current.activeCount == 0 && current.endSeq <= endSeq {
+			data = appendRecord(data, dropKind, identity, 0)
+			delete(l.records, identity)
+		}
 	}
-	for _, physicalIdentity := range slices.Sorted(maps.Keys(l.aliases)) {
-		data = appendRecord(data, aliasKind, l.aliases[physicalIdentity], physicalIdentity)
+	if l.writeLocked(data); isKnown != nil {
+		maps.DeleteFunc(l.aliases, func(_, identity uint64) bool { return l.records[identity] == nil && !isKnown(identity) })
 	}
+	return l.hasLostData || l.size > minCompactedSize+2*recordSize*int64(len(l.records)+len(l.aliases))
+}
+
+// compact replaces the file, so that a crash leaves either log. No fsync holds the mutex, which every Stat needs.
+func (l *recordLog) compact() error {
 	const nextPath = logPath + temporarySuffix
-	if err := writeFile(l.filesystem, nextPath, data); err != nil {
-		return err
+	l.mutex.Lock()
+	if l.file == nil {
+		l.mutex.Unlock()
+		return nil
 	}
-	next, err := l.filesystem.OpenWritable(nextPath)
+	data := l.encodeLocked()
+	l.tail = []byte{}
+	l.mutex.Unlock()
+	var next localfs.File
+	err := writeFile(l.filesystem, nextPath, data)
+	if err == nil {
+		next, err = l.filesystem.OpenWritable(nextPath)
+	}
+	unused, err := l.switchFile(next, nextPath, int64(len(data)), err)
+	if unused != nil {
+		err = errors.Join(err, unused.Close())
+	}
+	return errors.Join(err, l.filesystem.RemoveFile(nextPath), l.filesystem.SyncDirectory(Directory))
+}
+
+func (l *recordLog) encodeLocked() (data []byte) {
+	for identity, current := range l.records {
+		data = appendRecord(data, uint32(current.change), identity, 0)
+	}
+	for physicalIdentity, identity := range l.aliases {
+		data = appendRecord(data, aliasKind, identity, physicalIdentity)
+	}
+	return data
+}
+
+// switchFile ends a compaction, which has written size bytes to next unless err is set. It returns the file that is no longer needed.
+func (l *recordLog) switchFile(next localfs.File, nextPath string, size int64, err error) (unused localfs.File, _ error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	tail := l.tail
+	if l.tail = nil; err == nil {
+		_, err = next.WriteAt(tail, size)
+	}
+	if err == nil {
+		err = l.filesystem.Exchange(nextPath, logPath)
+	}
 	if err != nil {
-		return err
+		return next, err
 	}
-	if err := l.filesystem.Exchange(nextPath, logPath); err != nil {
-		return errors.Join(err, next.Close())
-	}
-	previous := l.file
-	l.file, l.size, l.syncedSize, l.hasLostData = next, int64(len(data)), int64(len(data)), false
-	return errors.Join(previous.Close(), l.filesystem.RemoveFile(nextPath), l.filesystem.SyncDirectory(Directory))
+	unused, l.file, l.size, l.syncedSize, l.hasLostData = l.file, next, size+int64(len(tail)), size, false
+	return unused, nil
 }

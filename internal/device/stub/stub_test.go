@@ -137,9 +137,39 @@ func TestOnlyChangesThatEndedBeforeTheScanAreDropped(t *testing.T) {
 	counts := stubs.CountRecords()
 	endLate()
 	require.NoError(t, stubs.DropRecords(counts.EndSeq, nil))
-	disk.CutPower(1)
 	for _, current := range []*Filesystem{stubs, openFilesystem(t, disk)} {
 		require.Equal(t, []Change{0, Moved, Removed}, []Change{current.GetChange(1), current.GetChange(2), current.GetChange(3)})
+	}
+}
+
+func TestCompactionKeepsTheRecordsThatArriveMeanwhile(t *testing.T) {
+	for operationIndex, hasCrashed := 0, true; hasCrashed; operationIndex++ {
+		disk, _ := createDirectory(t)
+		var stubs *Filesystem
+		remainingCount, isCompacting := operationIndex, false
+		stubs = openFilesystem(t, memfs.FS{Volume: disk.Volume, Intercept: func(_, _ string) error {
+			if isCompacting && remainingCount == operationIndex {
+				stubs.log.beginChange(2, Removed)
+			}
+			if isCompacting {
+				remainingCount--
+			}
+			if remainingCount < 0 {
+				return syscall.EIO
+			}
+			return nil
+		}})
+		for identity := range uint64(minCompactedSize) / recordSize {
+			stubs.log.beginChange(100+identity, Removed)()
+		}
+		stubs.log.beginChange(1, Moved)
+		stubs.log.addAlias(3, 4)
+		isCompacting = true
+		hasCrashed = stubs.DropRecords(stubs.CountRecords().EndSeq, nil) != nil
+
+		reopened := openFilesystem(t, disk)
+		require.Equal(t, RecordCounts{ChangeCount: 2, AliasCount: 1}, reopened.CountRecords())
+		require.True(t, hasCrashed || statEntry(t, reopened, logPath).Size == 3*recordSize)
 	}
 }
 
