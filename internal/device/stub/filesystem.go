@@ -53,6 +53,7 @@ type Filesystem struct {
 	compactionMutex sync.RWMutex
 	stagedCount     atomic.Uint64
 	hasSavedScan    atomic.Bool
+	placeholders    placeholderCache
 	// guards has the localfs.Fingerprint of each target of ReplaceInPlace.
 	guards      sync.Map
 	requestScan atomic.Pointer[func(path string, isRecursive bool)]
@@ -140,6 +141,10 @@ func (f *Filesystem) describeEntry(entryPath string, physical localfs.Info) (loc
 		physical.Identity = f.MapIdentity(physical.Identity)
 		return physical, nil
 	}
+	if placeholder := f.placeholders.findPlaceholder(physical); placeholder != nil {
+		physical.Identity, physical.Size, physical.Placeholder = f.MapIdentity(physical.Identity), placeholder.Size, placeholder
+		return physical, nil
+	}
 	file, err := f.Filesystem.Open(entryPath)
 	if err != nil {
 		return localfs.Info{}, err
@@ -152,7 +157,9 @@ func (f *Filesystem) describeEntry(entryPath string, physical localfs.Info) (loc
 	if opened.Name = physical.Name; opened.Fingerprint() == physical.Fingerprint() {
 		opened = physical
 	}
-	return f.describeFile(file, opened)
+	info, err := f.describeFile(file, opened)
+	f.placeholders.addPlaceholder(opened, info.Placeholder)
+	return info, err
 }
 
 // Stat implements localfs.Filesystem.
