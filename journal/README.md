@@ -137,6 +137,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One conflict policy, and a sync engine in components](device-structure.md). **Partly superseded** by [engine-components](engine-components.md).
 - [The sync engine as packages, with a final planner and one commit queue](engine-components.md)
 - [Sync client: speed, memory and chunking](sync-performance.md)
+- [Lazily listed directories](lazy-listing.md)
 - [The base of a save is what was read](sync-read-base.md). **Superseded** by [supersession-marks](supersession-marks.md).
 - [Files that are valid only together](sync-file-groups.md)
 - [Packages that are saved faster than the link](package-transfers.md)
