@@ -91,6 +91,11 @@ func (f *Follower) rescueMovedDirectories(ctx context.Context, entry api.Journal
 			continue
 		}
 		deleted := f.Trees.FindByFileID(change.FileID)
+		// A request of this step may have blocked for a whole outage, during which the directory was moved.
+		if f.Listings.IsOnDemand && deleted.IsDirectory() && f.postponedSeq != entry.Seq && f.Inbox.HasChanges() {
+			f.postponedSeq = entry.Seq
+			return true, errScanPending
+		}
 		for _, node := range f.Listings.ListMovedSubtrees(deleted) {
 			if node.HasFlag(tree.Unlisted) {
 				if err := f.listDirectories(ctx, []listings.Query{{Directory: node, Depth: listings.Subtree}}); err != nil {

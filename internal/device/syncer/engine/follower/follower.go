@@ -32,6 +32,9 @@ import (
 // errInconsistentJournal means that an entry does not fit the remote tree, which is then listed again.
 var errInconsistentJournal = errors.New("entry does not match the remote tree")
 
+// errScanPending ends a step early, because the next entry needs the local changes that were made since the scan of that step.
+var errScanPending = errors.New("the local tree lacks requested scans")
+
 // maxPushDelay bounds the wait for the watch stream to deliver this device's commit, which spares a read of the journal and its round trip.
 const maxPushDelay = 25 * time.Millisecond
 
@@ -68,6 +71,8 @@ type Follower struct {
 	IsConcurrent bool
 
 	isRootVerified bool
+	// postponedSeq is the last entry that has caused errScanPending. Each does so once, so that continuous writes cannot stop the journal.
+	postponedSeq api.Seq
 }
 
 // UpdateRemoteTree settles the pending commit and brings the remote tree up to date. It reports whether planning may follow.
@@ -93,6 +98,10 @@ func (f *Follower) UpdateRemoteTree(ctx context.Context) bool {
 			f.Store.AddNotice(".", "the server's files were listed again, and nothing is deleted")
 			err = f.exchangeChanges(ctx, nil)
 		}
+	}
+	if errors.Is(err, errScanPending) {
+		f.Session.SetOfflineError(nil)
+		return false
 	}
 	f.Session.SetOfflineError(err)
 	return err == nil
