@@ -82,7 +82,9 @@ func (c *cluster) readAuditLog(t *testing.T, seq int64) (events []auditEvent, la
 			if !strings.HasPrefix(event.Action, "namespace.") && event.Action != "link.revoke" {
 				event.Detail = ""
 			}
-			events, seq = append(events, event.auditEvent), event.Seq
+			if seq = event.Seq; event.Action != "cluster.balance" { // No request causes it.
+				events = append(events, event.auditEvent)
+			}
 		}
 		if !page.HasMore {
 			return events, seq
