@@ -12,6 +12,9 @@ A namespace's shard was its ID modulo a constant. About 30 places used that cons
 The first version chose the shard from the routes of one history and sent the ID of the next. The simulation of splits found that: a child whose split a forced recovery had lost still answered.
 It also found that reusing the group of an abandoned split is unsafe, because a forced recovery can return the group to its earlier namespaces. I had built reuse to avoid empty groups; they now stay.
 
+The streams of moved namespaces first ended with `unavailable`. The SDK takes that for a fault of the gateway, so every watcher of a split range opened a connection to another one, and waited about half a second.
+I noticed it only when a chaos run counted 24,496 such reconnections. They now end with `overloaded`, which this SDK and that of 0.2.0 retry on the same channel.
+
 ## Scans
 
 | Option | Verdict |

@@ -7,7 +7,9 @@ var ErrDisconnected = api.NewProblem(api.CodeUnavailable, "the watch stream's co
 
 var errFeedReset = api.NewProblem(api.CodeUnavailable, "the gateway's feed restarted while the stream was opening; reconnect")
 
-var errNamespaceMoved = api.NewProblem(api.CodeUnavailable, "a watched namespace has moved to another shard; reconnect")
+// errNamespaceMoved has the one retryable code after which a device of any release keeps its channel.
+// With api.CodeUnavailable, every watcher of a split range would open a connection to another gateway.
+var errNamespaceMoved = api.NewProblem(api.CodeOverloaded, "a watched namespace has moved to another shard; reconnect")
 
 var errStaleFeed = api.NewProblem(api.CodeUnavailable, "this gateway cannot reach a quorum of a watched namespace's shard; reconnect to another gateway")
 

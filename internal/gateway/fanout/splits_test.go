@@ -19,7 +19,7 @@ func TestSplitEndsOnlyTheStreamsOfMovedNamespacesWithARetryableError(t *testing.
 		h.publish(2, 3)
 		h.advanceTime(time.Second)
 		require.True(t, moved.getState().isClosed)
-		require.False(t, isRefusal(moved.stream.closeReason.Load()))
+		require.Equal(t, api.CodeOverloaded, moved.stream.closeReason.Load().Code, "the device stays at its gateway")
 		remaining.requireRange(t, 2, 0, 3)
 	})
 }
