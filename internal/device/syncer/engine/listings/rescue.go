@@ -22,14 +22,21 @@ type rescue struct {
 }
 
 // ListMovedSubtrees returns what is on the server beneath the directories that were moved here, and that the deletion of root would remove.
-func (t *Tracker) ListMovedSubtrees(root *tree.Node) (nodes []*tree.Node) {
+func (t *Tracker) ListMovedSubtrees(root *tree.Node) []*tree.Node {
 	if !t.IsOnDemand || !root.IsDirectory() || root.ID == tree.RootID {
 		return nil
-	} else if root.IsMoved(tree.Local) {
-		return t.Trees.ListSubtree(tree.Remote, root)
 	}
-	for _, child := range t.Trees.ListChildren(tree.Remote, root) {
-		nodes = append(nodes, t.ListMovedSubtrees(child)...)
+	return t.appendMovedNodes(nil, root, false)
+}
+
+// appendMovedNodes omits what only the server has moved beneath such a directory. That is elsewhere on disk, so the local move does not keep it.
+func (t *Tracker) appendMovedNodes(nodes []*tree.Node, node *tree.Node, isParentMoved bool) []*tree.Node {
+	isMoved := node.IsDirectory() && node.IsMoved(tree.Local) || isParentMoved && (node.Local == nil || !node.IsMoved(tree.Remote))
+	if isMoved {
+		nodes = append(nodes, node)
+	}
+	for _, child := range t.Trees.ListChildren(tree.Remote, node) {
+		nodes = t.appendMovedNodes(nodes, child, isMoved)
 	}
 	return nodes
 }
