@@ -53,6 +53,7 @@ The unlimited handover is bound by the processors. Its median run used 38.3 CPU 
 
 The price is a Raft write for each announcement, at most one per 4 MiB and ten a second per file. And a member who has learned a hash can read that block until the page expires after `gc.grace_period`, which is longer than a grant would last.
 That member could have prefetched it anyway.
+Garbage collection removed eight pages with each command, and scanned the unexpired ones again each time. With up to ten times as many pages, that would have cost a hundred times as much, so a command now removes up to 512 short ones.
 
 ## Delivery
 

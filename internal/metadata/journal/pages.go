@@ -11,6 +11,10 @@ import (
 // maxRemovedPagesPerCommand bounds the time for which releasing blocks delays other commands.
 const maxRemovedPagesPerCommand = 8
 
+// From format version 4 on, those are full pages, and a shorter one counts as its blocks but at least as minPageCost.
+// An upload stages many short pages, and each command scans the unexpired ones again.
+const minPageCost = 16
+
 func (v *view) getPageHeader(pageHash []byte) *journalpb.PageHeader {
 	return getRecord[journalpb.PageHeader](v.state, newHashKey(prefixPageHeader, v.namespace, pageHash))
 }
@@ -78,18 +82,21 @@ func (t *transaction) removePage(pageHash []byte, wasCommitted bool) {
 // expirePages removes staged pages of all namespaces, and reports whether more are due.
 func (t *transaction) expirePages(cutoffUnixNano int64) (hasMore bool) {
 	prefix := newKey(prefixStagedPage)
-	removedCount := 0
+	removedCost := 0
 	for key, value := range scanPrefix(t.state, prefix) {
 		_, stagingTime := cutLastInteger(value)
 		if int64(stagingTime) > cutoffUnixNano {
 			continue
 		}
-		if removedCount == maxRemovedPagesPerCommand {
+		t.namespace = binary.BigEndian.Uint64(key[len(prefix):])
+		pageHash, cost := key[len(prefix)+integerSize:], block.PageLength
+		if t.shard.FormatVersion >= 4 {
+			cost = max(minPageCost, int(t.getPageHeader(pageHash).GetBlockCount()))
+		}
+		if removedCost += cost; removedCost > maxRemovedPagesPerCommand*block.PageLength {
 			return true
 		}
-		removedCount++
-		t.namespace = binary.BigEndian.Uint64(key[len(prefix):])
-		t.removePage(key[len(prefix)+integerSize:], stagingTime == 0)
+		t.removePage(pageHash, stagingTime == 0)
 	}
 	return false
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -112,6 +113,22 @@ func TestExpiryRemovesOnlyUncommittedPages(t *testing.T) {
 	}
 	f.mustCommit(unexpired)
 	require.Equal(t, recent, f.readJournal()[1].Changes[0].Blocks)
+}
+
+func TestOneCommandExpiresManyShortPages(t *testing.T) {
+	const pageCount, pagesPerCommand = 600, 512
+	f := newFixture(t)
+	for _, ref := range newBlocks("announced", pageCount) {
+		_, err := f.client.StagePage(f.ctx, f.owner, block.List{ref}, shard.Pins{IsProven: func(block.Ref) bool { return true }})
+		require.NoError(t, err)
+	}
+	action := &journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{BeforeUnixNano: f.now.UnixNano()}}
+	for _, expectedCount := range []int{pageCount - pagesPerCommand, 0} {
+		result, err := f.transport.Execute(f.ctx, 0, &journalpb.Command{Action: action})
+		require.NoError(t, err)
+		require.Len(t, f.listReferences(), expectedCount)
+		require.Equal(t, expectedCount > 0, result.HasMore)
+	}
 }
 
 func TestOnlyLastPageMayBeShort(t *testing.T) {
