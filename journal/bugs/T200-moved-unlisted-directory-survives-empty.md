@@ -13,3 +13,4 @@
 **Rejected.** Listing every directory that is moved here: the rename of a project would write a million stubs.
 
 **Cost.** Other changes wait for the installation. After a minute without progress the deletion is applied, and the rest is only in the history.
+The first version also waited for new members of a package on disk, which the planner never installs singly. That stalled the engine for the whole minute (T209). Such members, and entries that the server has moved in, are now left out.

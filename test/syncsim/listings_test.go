@@ -362,3 +362,19 @@ func TestUnlistedDirectoryThatBecomesIgnoredNeverLooksEmpty(t *testing.T) {
 	ben.openDirectories("scratch", "scratch/own")
 	require.Subset(t, w.readServer(), snapshot{"moved/cut": "cut", "ruled/cut": "cut"})
 }
+
+func TestDeletionOfAPackageDoesNotWaitForMembersThatAreNotOnDisk(t *testing.T) {
+	w, _, ana, ben := startWithLazyDevice(t, snapshot{"p.fcpbundle/c/member": "member", "a/clip": "clip"})
+	ben.isOffline = true
+	ben.moveEntry("p.fcpbundle/c", "n")
+	ben.writeFile("notes", "notes")
+	ana.moveEntry("a", "p.fcpbundle/c/x")
+	ana.writeFile("p.fcpbundle/c/added", "added")
+	w.runFor(10 * time.Second)
+	ana.removeEntry("p.fcpbundle")
+	w.runFor(10 * time.Second)
+	ben.isOffline = false
+	ben.engine.ReportReconnection()
+	w.runFor(20 * time.Second)
+	require.Subset(t, w.readServer(), snapshot{"notes": "notes", "n/member": "member"})
+}

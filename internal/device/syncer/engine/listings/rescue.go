@@ -42,7 +42,11 @@ func (t *Tracker) appendMovedNodes(nodes []*tree.Node, node *tree.Node, isParent
 }
 
 // isInstallable reports whether node is missing, and no ancestor that it would need was deleted here.
+// A package that is on disk is complete in its own version, and takes no single member.
 func (t *Tracker) isInstallable(node *tree.Node) bool {
+	if root := tree.FindPackage(tree.Remote, node); root != nil && root.Local != nil {
+		return false
+	}
 	for ; node.Local == nil; node = node.Remote.Parent {
 		if node.Remote == nil || !t.isMissing(node) || t.Queue.IsBlocked(node) {
 			return false
