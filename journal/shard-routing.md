@@ -12,8 +12,8 @@ A namespace's shard was its ID modulo a constant. About 30 places used that cons
 The first version chose the shard from the routes of one history and sent the ID of the next. The simulation of splits found that: a child whose split a forced recovery had lost still answered.
 It also found that reusing the group of an abandoned split is unsafe, because a forced recovery can return the group to its earlier namespaces. I had built reuse to avoid empty groups; they now stay.
 
-The streams of moved namespaces first ended with `unavailable`. The SDK takes that for a fault of the gateway, so every watcher of a split range opened a connection to another one, and waited about half a second.
-I noticed it only when a chaos run counted 24,496 such reconnections. They now end with `overloaded`, which this SDK and that of 0.2.0 retry on the same channel.
+The streams of moved namespaces first ended with `unavailable`. The SDK takes that for a fault of the gateway, so every watcher of a split range opened a connection to another one, and waited at least 300 ms.
+I noticed it only while I examined the late deliveries of a chaos run; see below. They now end with `overloaded`, which this SDK and that of 0.2.0 retry on the same channel.
 
 ## Scans
 
@@ -44,7 +44,11 @@ The balancer also starts no split within a minute of an export, so that a long b
 
 ## Checks
 
-One run each, on a machine at a load of 100 to 170:
+One run each, on a machine at a load of 100 to 240:
 
 - `go test ./test/independent -run UnderFaults -namespaces 12`: 13 splits during its 20 fault scenarios, and no violation.
 - `tessera-bench chaos --duration 240s --seed 11 --shards 2 --rate-scale 0.5`: a split in each round, 37 GC cycles with zero periods, 1,489 purges, 38,051 revisions read back, and no violation. The slowest delivery outside outages took 2.2 s.
+- The first again with `-seed 5`, `balancer.period=5s` and `balancer.max_shard_size=8KiB`, which adds splits of ranges: no violation.
+- `tessera-bench chaos --duration 200s --seed 12 --shards 1 --rate-scale 0.5` with `balancer.period=5s` and `balancer.max_shard_size=256KiB`: 25 splits, and 886 deliveries later than 5 s, up to 6.3 s. Nothing else was violated.
+  The first of them overlapped a gateway and a metadata node that were cut off, 0.8 s after a split had ended, and the load generator itself waited up to 1.1 s for a CPU.
+  After the change to `overloaded`, the same command had no violation and a slowest delivery of 2.7 s. Its generator waited only 0.4 s, so the two runs do not show which cause mattered.
