@@ -260,8 +260,10 @@ func (c *channel) handleFrame(header devicewire.Header, payload []byte) (err err
 		return nil
 	}
 	if header.Kind == devicewire.KindGoAway {
-		c.goAway.Store(new(devicewire.ParseGoAway(payload)))
-		c.gateway.client.replaceChannel(c)
+		if request := devicewire.ParseGoAway(payload); !c.gateway.client.ignoresGoAway(request) {
+			c.goAway.Store(&request)
+			c.gateway.client.replaceChannel(c)
+		}
 		return nil
 	}
 	c.mutex.Lock()

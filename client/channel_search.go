@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/devicewire"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 )
 
@@ -23,6 +24,8 @@ const (
 	upgradeTimeout = 10 * time.Second
 	// Each pending attempt beyond this count doubles the hedge delays, because the device's own link is then the likely cause.
 	maxPromptHedgeCount = 2
+	// A client that has reached no other URL ignores advisory moves for returnBackoff, because each costs the gateway a handshake.
+	returnBackoff = 30 * time.Second
 )
 
 var errUpgradeTimeout = fmt.Errorf("%w: no channel within %s", errUnresponsive, upgradeTimeout)
@@ -80,6 +83,16 @@ func (c *Client) connect(ctx context.Context, isUrgent bool) (*gateway, *channel
 			return nil, nil, search.err
 		}
 	}
+}
+
+// isAdvisory reports whether request comes from a gateway that goes on serving, and only names a better one.
+func isAdvisory(request *devicewire.GoAway) bool {
+	return request != nil && !request.IsUrgent && request.URL != ""
+}
+
+func (c *Client) ignoresGoAway(request devicewire.GoAway) bool {
+	returnTime := c.returnTime.Load()
+	return isAdvisory(&request) && returnTime != nil && time.Since(*returnTime) < returnBackoff
 }
 
 // replaceChannel starts to look for another gateway, while replaced stays in use.
@@ -250,6 +263,9 @@ func (s *channelSearch) adoptGateway(winner *upgradeAttempt) {
 	winner.gateway.isSilent.Store(false)
 	previous := s.client.gateway.Swap(winner.gateway)
 	if replaced := previous.getChannel(); previous != winner.gateway && replaced != nil {
+		if winner.gateway.baseURL == previous.baseURL && isAdvisory(replaced.goAway.Load()) {
+			s.client.returnTime.Store(new(time.Now()))
+		}
 		// Requests that are repeated at the same slow gateway might never finish.
 		hasMoved := winner.gateway.baseURL != previous.baseURL || previous.isProxied.Load()
 		if request := replaced.goAway.Load(); request != nil && request.IsUrgent && hasMoved {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/devicewire"
 )
 
 func TestPendingDialIsHedgedAndNotAbandoned(t *testing.T) {
@@ -59,6 +60,26 @@ func TestPendingDialIsHedgedAndNotAbandoned(t *testing.T) {
 			require.EqualValues(t, 5, result.Seq)
 			require.NotEqual(t, <-addresses, <-addresses)
 		})
+	}
+}
+
+func TestAdvisoryMovesAreIgnoredAfterOneThatEndedAtTheSameURL(t *testing.T) {
+	advisory := devicewire.GoAway{URL: "https://faster.example"}
+	for gatewayCount, expected := range map[int]bool{1: true, 2: false} {
+		sdk := connectToHandlers(t, slices.Repeat([]http.HandlerFunc{http.NotFound}, gatewayCount)...)
+		previous := sdk.gateway.Load()
+		replaced := &channel{gateway: previous, err: net.ErrClosed} // It has no connection to close.
+		replaced.goAway.Store(&advisory)
+		previous.channel.Store(replaced)
+		require.False(t, sdk.ignoresGoAway(advisory))
+
+		search := channelSearch{client: sdk, replaced: replaced}
+		search.adoptGateway(&upgradeAttempt{gateway: sdk.newReplacement(previous, &advisory)})
+		require.Equal(t, expected, sdk.ignoresGoAway(advisory), "%d gateways", gatewayCount)
+		require.False(t, sdk.ignoresGoAway(devicewire.GoAway{}), "the gateway is draining")
+		require.False(t, sdk.ignoresGoAway(devicewire.GoAway{IsUrgent: true, URL: advisory.URL}))
+		sdk.returnTime.Store(new(time.Now().Add(-returnBackoff)))
+		require.False(t, sdk.ignoresGoAway(advisory))
 	}
 }
 

@@ -85,6 +85,8 @@ type Client struct {
 	gateway atomic.Pointer[gateway]
 	// lastFailedGateway is the last one whose channel ended.
 	lastFailedGateway atomic.Pointer[gateway]
+	// returnTime is when an advisory move last ended at the URL that it started from.
+	returnTime atomic.Pointer[time.Time]
 	// switchLimiter paces the departures from gateways that still respond.
 	switchLimiter *rate.Limiter
 	chunking      atomic.Pointer[block.Chunking]
