@@ -58,6 +58,7 @@ type Shards interface {
 	ReadSplitStatus(ctx context.Context, shard int, historyID string) (*journalpb.SplitStatus, error)
 	BeginSplit(ctx context.Context, historyID string, split routing.Split) (*journalpb.SplitStatus, error)
 	AbortSplit(ctx context.Context, historyID string, split routing.Split) (*journalpb.SplitStatus, error)
+	ResetImport(ctx context.Context, historyID string, record *journalpb.ChildRecord, attempt uint64) (*journalpb.SplitStatus, error)
 }
 
 // Coordinator keeps the routes of the map equal to the child records of the shards.
@@ -67,18 +68,22 @@ type Coordinator struct {
 	// FlushOutbox is audit.Relay.FlushOutbox.
 	FlushOutbox func(ctx context.Context, shard int) error
 	// CountGroups returns the number of groups that the metadata nodes have, which may exceed that of a recovered map.
-	CountGroups func(ctx context.Context) int
+	// absentNodeID names one of those nodes that has not answered, or is empty.
+	CountGroups func(ctx context.Context) (groupCount int, absentNodeID string)
 	IsLeader    func() bool
 	Logger      *slog.Logger
 
 	// verifiedHistoryID names the last history whose map is known to have had every child record.
 	verifiedHistoryID atomic.Value
+	// countedHistoryID names the last history whose map is known to have had the groups of every metadata node.
+	countedHistoryID atomic.Value
 }
 
 // Run works while IsLeader reports true, until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { c.maintainUnusedGroups(ctx) })
 	var runningSplits sync.Map
 	for wait.Sleep(ctx, stepInterval) == nil {
 		if !c.IsLeader() || c.verifyRoutes(ctx) != nil {
@@ -96,8 +101,11 @@ func (c *Coordinator) Run(ctx context.Context) {
 }
 
 func (c *Coordinator) hasVerifiedRoutes(current *clustermap.Map) bool {
-	hasLostNothing := current.GetHistoryNumber() == 0 || current.GetClusterVersion() < clustermap.SplitsClusterVersion
-	return hasLostNothing || c.verifiedHistoryID.Load() == current.HistoryID
+	return !mayHaveLostSplits(current) || c.verifiedHistoryID.Load() == current.HistoryID
+}
+
+func mayHaveLostSplits(current *clustermap.Map) bool {
+	return current.GetHistoryNumber() > 0 && current.GetClusterVersion() >= clustermap.SplitsClusterVersion
 }
 
 // verifyRoutes adds the groups and the splits that a forced recovery of the control group has lost.
@@ -108,10 +116,8 @@ func (c *Coordinator) verifyRoutes(ctx context.Context) error {
 		return nil
 	}
 	historyID := current.HistoryID
-	if groupCount := c.CountGroups(ctx); groupCount > len(current.Groups) {
-		if err := c.updateMap(ctx, historyID, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_MinShardCount{MinShardCount: uint32(groupCount - 1)}}); err != nil {
-			return err
-		}
+	if _, err := c.addLostGroups(ctx, current); err != nil {
+		return err
 	}
 	// Each published child extends the list.
 	for index := 0; index < len(c.Control.Map().GetRoutes().ListShards()); index++ {
@@ -239,6 +245,12 @@ func (c *Coordinator) StartSplit(ctx context.Context, requested routing.Split, c
 	current := c.Control.Map()
 	if !c.hasVerifiedRoutes(current) {
 		return rpc.Errorf(rpc.Unavailable, "%v", errUnknownRoutes)
+	}
+	if absentNodeID, err := c.addLostGroups(ctx, current); err != nil {
+		return err
+	} else if absentNodeID != "" {
+		return rpc.Errorf(rpc.Overloaded, "cannot split while metadata node %q is down, because it may hold a group that a "+
+			"forced recovery has lost; start that node, or remove it", absentNodeID)
 	}
 	update := &controlpb.MapUpdate_StartSplit{StartSplit: clustermap.EncodeSplit(requested)}
 	return c.updateMap(ctx, current.HistoryID, &controlpb.MapUpdate{Update: update, ChildPlacement: childPlacement}, events...)

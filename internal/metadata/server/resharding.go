@@ -28,7 +28,10 @@ func (s *server) newBalancerStatsSource(isExporting func() bool) func(*control.N
 func (s *server) runResharding(ctx context.Context, relay audit.Relay) {
 	coordinator := &resharding.Coordinator{
 		Control: s.controlClient, Shards: relay.Shards, FlushOutbox: relay.FlushOutbox, IsLeader: s.isControlLeader, Logger: s.runtime.Logger,
-		CountGroups: func(ctx context.Context) int { return s.controlClient.RunSurvey(ctx).CountGroupsInLineage() },
+		CountGroups: func(ctx context.Context) (int, string) {
+			survey := s.controlClient.RunSurvey(ctx)
+			return survey.CountGroupsInLineage(), survey.FindAbsentMetadataNode()
+		},
 	}
 	rpc.HandleUnary(s.runtime.Server, control.MethodIsolateNamespace, coordinator.IsolateNamespace)
 	s.balancer.Coordinator, s.balancer.Settings, s.balancer.GetStatistics = coordinator, s.runtime.Settings, relay.Shards.GetStatistics

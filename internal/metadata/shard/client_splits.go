@@ -28,6 +28,12 @@ func (c *Client) AbortSplit(ctx context.Context, historyID string, split routing
 	return c.executeSplitCommand(ctx, split.Parent, historyID, &journalpb.SplitCommand{SplitId: split.ID, Action: &journalpb.SplitCommand_Abort{Abort: true}})
 }
 
+// ResetImport empties the child of record, unless it is active or its own attempt is at least attempt.
+func (c *Client) ResetImport(ctx context.Context, historyID string, record *journalpb.ChildRecord, attempt uint64) (*journalpb.SplitStatus, error) {
+	step := &journalpb.SplitCommand{SplitId: record.SplitId, Attempt: attempt, Action: &journalpb.SplitCommand_ResetImport{ResetImport: record}}
+	return c.executeSplitCommand(ctx, int(record.Shard), historyID, step)
+}
+
 func (c *Client) executeSplitCommand(ctx context.Context, shard int, historyID string, step *journalpb.SplitCommand) (*journalpb.SplitStatus, error) {
 	result, err := c.executeInShard(ctx, shard, &journalpb.Command{Namespace: auditQueue, HistoryId: historyID, Action: &journalpb.Command_Split{Split: step}})
 	return result.GetSplitStatus(), err

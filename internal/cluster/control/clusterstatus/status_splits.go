@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 )
@@ -66,6 +67,16 @@ func (s *Survey) ListGroupsToRecover() (groupIDs []uint32) {
 		}
 	}
 	return groupIDs
+}
+
+// FindAbsentMetadataNode returns the ID of a metadata node that is not removed and has not answered, or "".
+func (s *Survey) FindAbsentMetadataNode() string {
+	for _, member := range s.Map.ListNodes(clustermap.RoleMetadata) {
+		if !slices.ContainsFunc(s.Hosts, func(host *controlpb.HostStatus) bool { return host.NodeId == member.ID }) {
+			return member.ID
+		}
+	}
+	return ""
 }
 
 // CountGroupsInLineage is CountGroups without the replicas that a restore has displaced.

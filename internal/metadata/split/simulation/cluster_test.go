@@ -268,8 +268,8 @@ func (c *cluster) restartCoordinator() {
 	coordinator := &resharding.Coordinator{
 		Control: process, Shards: process.newClient(), IsLeader: func() bool { return ctx.Err() == nil }, Logger: slog.New(slog.DiscardHandler),
 		FlushOutbox: func(context.Context, int) error { return nil },
-		CountGroups: func(ctx context.Context) int {
-			return callLocally(ctx, &c.scheduler, process.name+" count", func() int { return len(c.groups) + 1 })
+		CountGroups: func(ctx context.Context) (int, string) {
+			return callLocally(ctx, &c.scheduler, process.name+" count", func() int { return len(c.groups) + 1 }), ""
 		},
 	}
 	c.coordinator, c.stopCoordinator = coordinator, stop
