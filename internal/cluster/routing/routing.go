@@ -12,6 +12,9 @@ import (
 // MaxShardCount bounds the shards of a cluster, including those that splits create.
 const MaxShardCount = 4096
 
+// MaxChildCount bounds the splits of one shard, whose records every entry of that shard writes.
+const MaxChildCount = 256
+
 // Split moves those namespaces of shard Parent whose IDs are First through Last to shard Child.
 type Split struct {
 	// ID is the version of the cluster map that started the split, so it is higher for each later one.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
 
@@ -21,8 +22,6 @@ const (
 	FreezeDuration = 500 * time.Millisecond
 	// FreezeInterval separates the starts of two freezes, so that waiting commands are applied in between.
 	FreezeInterval = 2 * FreezeDuration
-	// maxChildCount bounds the shard state, which every entry writes.
-	maxChildCount = 256
 	// maxPrunedKeyCount bounds the keys that one command examines.
 	maxPrunedKeyCount = 1 << 14
 )
@@ -110,8 +109,8 @@ func (m *Machine) beginSplit(child *journalpb.ChildRecord) *refusal {
 		return nil
 	case child.SplitId <= status.GetAbortedSplitId():
 		return newRefusal(api.CodeInvalidState, "split %d was aborted", child.SplitId)
-	case len(status.GetChildren()) >= maxChildCount:
-		return newRefusal(api.CodeInvalidState, "the shard has %d children, which is the limit", maxChildCount)
+	case len(status.GetChildren()) >= routing.MaxChildCount:
+		return newRefusal(api.CodeInvalidState, "the shard has %d children, which is the limit", routing.MaxChildCount)
 	case status.IsImporting() || len(status.GetSplits()) > 0 || !m.shard.IsMigrated:
 		return newRefusal(CodeFrozen, "the shard has not finished an earlier split or its migration to version 4")
 	}

@@ -52,6 +52,8 @@ func (b *Builder) startSplit(parent int, first, last uint64) error {
 		return nil
 	case isPending:
 		return rpc.Errorf(rpc.AlreadyExists, "group %d is part of another split", parent+1)
+	case routes.CountChildren(parent) >= routing.MaxChildCount:
+		return rpc.Errorf(rpc.FailedPrecondition, "group %d has split %d times, which is the limit", parent+1, routing.MaxChildCount)
 	}
 	if slices.ContainsFunc(b.PendingSplits, func(other routing.Split) bool { return other.ID == b.Version }) {
 		return rpc.Errorf(rpc.Unavailable, "map version %d has started a split already", b.Version)

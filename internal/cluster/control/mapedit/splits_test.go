@@ -99,6 +99,18 @@ func TestSplitIsRefusedWhileAVoterOfItsParentIsDown(t *testing.T) {
 	require.Equal(t, 2, b.ShardCount())
 }
 
+func TestSplitBeyondTheLimitOfChildrenAddsNoGroup(t *testing.T) {
+	b := newSplittableBuilder(t)
+	for namespace := range uint64(routing.MaxChildCount) {
+		b.Version++
+		require.NoError(t, b.startSplit(0, 2*namespace, 2*namespace))
+		require.NoError(t, publishSplit(b, "first", b.PendingSplits[0]))
+		finishSplit(t, b, b.Version)
+	}
+	require.ErrorContains(t, b.startSplit(0, 1000, 1000), "the limit")
+	require.Equal(t, 2+routing.MaxChildCount, b.ShardCount())
+}
+
 func TestSplitNeedsAFinalizedCluster(t *testing.T) {
 	b := newSplittableBuilder(t)
 	b.FinalizedVersion = 0
