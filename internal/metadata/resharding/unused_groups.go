@@ -64,6 +64,8 @@ func (c *Coordinator) eraseImport(ctx context.Context, current *clustermap.Map, 
 		return err
 	}
 	// An attempt is the map version at which a history started, so this one follows those of the split, and precedes those of later histories.
-	_, err = c.Shards.ResetImport(ctx, current.HistoryID, origin.Record, current.Version)
+	if status, err = c.Shards.ResetImport(ctx, current.HistoryID, origin.Record, current.Version); err == nil && proto.Size(status.GetOrigin().GetPosition()) == 0 {
+		c.Logger.Info("erased the partial copy of an abandoned split", "child_group", shard+1)
+	}
 	return err
 }

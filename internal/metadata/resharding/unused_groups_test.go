@@ -2,6 +2,7 @@ package resharding
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,7 +36,7 @@ func (s *importingShards) ResetImport(_ context.Context, _ string, record *journ
 func TestOnlyAnUnusedGroupThatIsNotActiveIsEmptied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shards := &importingShards{activeShard: 3}
-		coordinator := &Coordinator{Shards: shards, IsLeader: func() bool { return true }, Control: &recordingControl{current: &clustermap.Map{
+		coordinator := &Coordinator{Shards: shards, Logger: slog.New(slog.DiscardHandler), IsLeader: func() bool { return true }, Control: &recordingControl{current: &clustermap.Map{
 			HistoryID: "first", FinalizedVersion: 4, BaseShardCount: 1, Groups: make([]placement.Group, 6),
 			Splits: []routing.Split{{ID: 1, Child: 1, First: 1, Last: 1}}, PendingSplits: []routing.Split{{ID: 2, Child: 2, First: 2, Last: 2}},
 		}}}
