@@ -44,11 +44,12 @@ type Config struct {
 // Filesystem decorates a backing directory. It needs no running engine, and is safe for concurrent use.
 type Filesystem struct {
 	localfs.Filesystem
-	namespace  api.NamespaceID
-	isReadOnly bool
-	key        secretKey
-	log        *recordLog
-	transfers  *transfer.Manager
+	namespace     api.NamespaceID
+	isReadOnly    bool
+	key           secretKey
+	log           *recordLog
+	transfers     *transfer.Manager
+	hydratedLists listCache
 	// compactionMutex keeps the file of log open during an fsync.
 	compactionMutex sync.RWMutex
 	stagedCount     atomic.Uint64

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
+	"sync"
 
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
@@ -41,6 +44,11 @@ func (f *Filesystem) StageContent(ctx context.Context, placeholder localfs.Place
 	file := &transfer.File{
 		Path: staged.Path, Content: tree.Content{ID: placeholder.ContentID, Size: placeholder.Size}, FileID: placeholder.FileID, Revision: placeholder.Revision,
 	}
+	var err error
+	if file.ListedBlocks, err = f.transfers.GetRemoteBlocks(ctx, file); err != nil {
+		return Staged{}, err
+	}
+	f.hydratedLists.addList(placeholder.ContentID, file.ListedBlocks)
 	if f.transfers.DownloadFiles(ctx, []*transfer.File{file}); file.Err != nil {
 		staged.Discard()
 		return Staged{}, file.Err
@@ -124,4 +132,33 @@ func (f *Filesystem) exchangeStaged(staged Staged, stubPath string, current loca
 	}
 	f.aliasIdentity(physical, current.Identity)
 	return f.Filesystem.Exchange(staged.Path, stubPath)
+}
+
+// listCache has the block lists of the latest hydrations.
+type listCache struct {
+	mutex      sync.Mutex
+	lists      [256]block.List
+	contentIDs [256]block.Hash
+	addedCount int
+}
+
+func (c *listCache) addList(contentID block.Hash, list block.List) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := c.addedCount % len(c.lists)
+	c.lists[index], c.contentIDs[index], c.addedCount = list, contentID, c.addedCount+1
+}
+
+// FindHydratedList accepts a nil f. It returns nil unless StageContent has recently downloaded contentID. The engine hashes that file again, and the
+// list shows that it is unchanged even if it has other block boundaries than this device would choose.
+func (f *Filesystem) FindHydratedList(contentID block.Hash) block.List {
+	if f == nil {
+		return nil
+	}
+	f.hydratedLists.mutex.Lock()
+	defer f.hydratedLists.mutex.Unlock()
+	if index := slices.Index(f.hydratedLists.contentIDs[:], contentID); index >= 0 {
+		return f.hydratedLists.lists[index]
+	}
+	return nil
 }

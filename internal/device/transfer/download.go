@@ -119,7 +119,7 @@ func (m *Manager) openDownloads(ctx context.Context, files []*File) (downloads [
 			}
 			freeBytes[directory] = m.Filesystem.GetFreeBytes(directory) - reservedBytes
 		}
-		if file.blocks, file.Err = m.getRemoteBlocks(ctx, file); file.Err != nil {
+		if file.blocks, file.Err = m.GetRemoteBlocks(ctx, file); file.Err != nil {
 			continue
 		}
 		current := &download{File: file, prefetched: m.adoptPrefetch(file)}
@@ -142,7 +142,8 @@ func (m *Manager) openDownloads(ctx context.Context, files []*File) (downloads [
 	return downloads
 }
 
-func (m *Manager) getRemoteBlocks(ctx context.Context, file *File) (block.List, error) {
+// GetRemoteBlocks returns the block list of the download file.
+func (m *Manager) GetRemoteBlocks(ctx context.Context, file *File) (block.List, error) {
 	if m.Database != nil {
 		if list, isFound := m.Database.FindBlockList(file.NodeID, tree.Remote, file.Content.ID); isFound {
 			return list, nil

@@ -98,6 +98,11 @@ func (m *Manager) findVersionBlocks(ctx context.Context, version Version) (block
 			return list, nil
 		}
 	}
+	if m.FindHydratedList != nil {
+		if list := m.FindHydratedList(version.Content.ID); list != nil {
+			return list, nil
+		}
+	}
 	if version.Revision == 0 {
 		history, err := m.listHistory(ctx, version)
 		index := slices.IndexFunc(history, func(past Version) bool { return past.Content.ID == version.Content.ID })

@@ -46,6 +46,8 @@ type Manager struct {
 	LookupPath func(tree.NodeID) string
 	// ReadCache is nil except in a drive.
 	ReadCache ReadCache
+	// FindHydratedList, if set, returns the block list of content that a drive has downloaded without this Manager, or nil.
+	FindHydratedList func(contentID block.Hash) block.List
 
 	// IsSequential makes streams and prefetches use one goroutine at a time, so that a simulation can replay them.
 	IsSequential bool
