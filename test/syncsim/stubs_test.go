@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -469,4 +470,19 @@ func TestMoveOfADirectoryExplainsNoAbsenceInIt(t *testing.T) {
 		ben.startClient()
 		require.Equal(t, snapshot{newPath + "/clip": "clip"}, w.requireConvergence())
 	}
+}
+
+func TestHydratedFileWithOtherBlockBoundariesIsUnchanged(t *testing.T) {
+	w, simulated, ana, ben := startWithDrive(t, unlimitedBytes, snapshot{})
+	blocks := []block.Block{block.New([]byte("first ")), block.New([]byte("second"))}
+	tokens, err := ana.server.UploadBlocks(t.Context(), w.namespace, blocks)
+	require.NoError(t, err)
+	claims := []api.BlockClaim{{Ref: blocks[0].Ref, Token: tokens[0]}, {Ref: blocks[1].Ref, Token: tokens[1]}}
+	w.commitDirectly(simulated, api.Operation{Op: api.OpPut, Path: "clip", Blocks: claims})
+	w.requireConvergence()
+	require.NoError(t, ben.hydrateFile("clip"))
+	_, err = simulated.shards.PurgeByID(t.Context(), ownerScope, "", w.statFile("clip").FileID)
+	require.NoError(t, err)
+	w.committedSeq = w.getSeq()
+	require.Empty(t, w.requireConvergence())
 }
