@@ -19,6 +19,7 @@ A download began at the commit, and an upload at the close. So 1 GiB took 17.6 s
 † These come from an earlier series, with four clusters side by side and up to 29 CPU seconds withheld by the host. There the first row took 9.43, 9.87 and 10.04 s, and the last 6.99, 8.57 and 9.01 s against 7.89, 7.92 and 11.78 s.
 
 Loaded, from the close of 300 MB: 0.54 s for appends, 0.96 s for a preallocated file, 0.37 s with a temporary name, 0.33 s for a MOV of ffmpeg, and 1.52 s for its MP4 of 470 MB with `+faststart`.
+With both directories on one shared disk, at a load average of about 200, 500 MB took 0.67, 1.24, 1.19 and 0.57 s. The MP4 of 790 MB took 6.64 s and missed the target: both sides write and fsync the whole shifted file after the last frame.
 
 At 1 Gbit/s and 40 ms, with nobody receiving, `put` of 512 MiB reached 669, 761 and 775 Mbit/s against 743, 755 and 767 before, and sync 591, 703 and 722 against 696, 706 and 732. The two low figures are from one run, and are unexplained.
 
