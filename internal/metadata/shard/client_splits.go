@@ -28,10 +28,14 @@ func (c *Client) AbortSplit(ctx context.Context, historyID string, split routing
 	return c.executeSplitCommand(ctx, split.Parent, historyID, &journalpb.SplitCommand{SplitId: split.ID, Action: &journalpb.SplitCommand_Abort{Abort: true}})
 }
 
-// ResetImport empties the child of record, unless it is active or its own attempt is at least attempt.
+// ResetImport empties the child of record, unless it is active or its own attempt is at least attempt. The child need not be routed.
 func (c *Client) ResetImport(ctx context.Context, historyID string, record *journalpb.ChildRecord, attempt uint64) (*journalpb.SplitStatus, error) {
 	step := &journalpb.SplitCommand{SplitId: record.SplitId, Attempt: attempt, Action: &journalpb.SplitCommand_ResetImport{ResetImport: record}}
-	return c.executeSplitCommand(ctx, int(record.Shard), historyID, step)
+	result, err := c.transport.Execute(ctx, int(record.Shard), &journalpb.Command{HistoryId: historyID, Action: &journalpb.Command_Split{Split: step}})
+	if err != nil {
+		return nil, err
+	}
+	return result.SplitStatus, convertRefusal(result.Refusal)
 }
 
 func (c *Client) executeSplitCommand(ctx context.Context, shard int, historyID string, step *journalpb.SplitCommand) (*journalpb.SplitStatus, error) {
