@@ -108,3 +108,8 @@ For the next 15 s the storage machines were saturated: the repair planner's scan
 
 **On one machine,** `reconnect` at full size ran six times on a host that withheld 3 to 6 of 32 cores. Every run broke P7, with deliveries of up to 10 s, and failed 9,632 to 72,370 requests.
 Three of those runs had shorter target delays for handshakes and retries (20 and 25 ms), which changed nothing measurable.
+
+## After the changes
+
+Two questions remain for separate machines. Does the chosen version meet the target's first row, with its lost machine?
+Do three sites carry 18,000 saves/s through splits and the loss of a site, when one machine could carry only a quarter of that?
