@@ -113,3 +113,32 @@ Three of those runs had shorter target delays for handshakes and retries (20 and
 
 Two questions remain for separate machines. Does the chosen version meet the target's first row, with its lost machine?
 Do three sites carry 18,000 saves/s through splits and the loss of a site, when one machine could carry only a quarter of that?
+
+17060f6e ran once for each, on a fourth allocation that was as crowded as the first. **Both runs missed their targets.** The lost machine's processes were killed at second 10, and the site was cut off from everything at second 40.
+
+| | 9,000/s for 110 s: seconds 30 to 110 | 18,000/s on three sites 10 ms apart: before the loss | From 20 s after it |
+|---|---|---|---|
+| **A save: median; p99** | **40; 174** | **117; 7,225** | **115; 4,784** |
+| The limit for the median | 20 | 48 | 43 |
+| One round trip from a device: median; p99 | 5.0; 62 | 7.0; 345 | 6.7; 90 |
+| Storing blocks: median; p99 | 16; 132 | 44; 369 | 44; 342 |
+| … by gateway | 140, 205, 236 | 361, 489, 561 | 313, 435, 718 |
+| … a disk's p99, by storage machine | 30, 237, 434 | 57, 354, 968 | 22, 81, 486 |
+| The commit: median; p99 | 14; 59 | 35; 130 | 43; 203 |
+| … by gateway | 62, 83, 97 | 133, 161, 221 | 195, 223, 311 |
+| Storage machines: median busy; highest steal | 58%; 68% | 77%; 65% | 74%; 65% |
+| Server CPU per save: gateway, storage, metadata | 1.45, 2.75, 1.42 | 0.96, 2.15, 0.84 | 0.88, 1.58, 0.65 |
+
+At 9,000 saves/s, the least busy 90% of the storage machines spent 24% of their time in Tessera, 7% in the tunnel, 8% in other kernel work, 5% waiting for the disk and 14% in steal. The slowest one had 68% steal.
+Over the whole run the p99 was 319 ms, because the first 20 s were slow, also before the fault. No request failed, and no promise was broken.
+
+The run with sites acknowledged 17,596 of 17,999 saves a second, and failed 4,369 requests, 3,505 of them before the loss. Saves never stopped: the worst second, that of the loss, had 10,900. The balancer made two splits, with `balancer.max_shard_size=4MiB`.
+**It broke P7 2,327 times, with deliveries of up to 6.8 s.** All were on the two load machines that had 62 and 74% steal in the first 15 s, when the first of them occurred. Those machines' round trips reached 0.8 s, so the run does not show whether the servers were at fault.
+The two splits ended 19,725 subscriptions, far more than the devices of the moved namespaces. That is not explained.
+
+## What stands in the way
+
+- **The p99 follows the slowest hosts.** A partition has five nodes and a write needs three. With a fifth of the machines starved, about 6% of partitions have no three fast ones. On the quieter hosts the median was within 2.4 times its limit.
+- **CPU time is 5.0 ms per save, and the target 3.** A storage node gets 70 writes a second, so each has its own wake-ups, packets and fsync: 0.7 ms for a copy, of which half is system calls. The profile has no other large part.
+  Sharing them needs small blocks to be grouped before placement, for example in the shard's log. That changes P1's three copies, garbage collection and reads, and was not tried.
+- **A mass failure sends the whole table to every node,** through one leader's link.

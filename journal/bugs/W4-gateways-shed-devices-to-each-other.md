@@ -10,4 +10,4 @@
 
 **Tests.** `TestGatewayShedsOnlyWhatItsPeersServeBetter` and `TestShortDelaysMoveNoDevice` cover the rule. `test/repro/delivery/C27-*` overloads twelve gateways, and [eight with 60,000 devices](C27-late-deliveries-under-overload.md#at-full-size) had no late delivery.
 
-**What remains.** Gateways on one machine slow down together, so those runs may lack the trigger. The run on separate machines has not been repeated.
+**What remains.** [Runs of up to two minutes on separate machines](../where-the-time-goes.md) had no cascade. The 30-minute run has not been repeated.
