@@ -109,6 +109,26 @@ func TestTruncationKeepsTheIdentityAcrossARestart(t *testing.T) {
 	require.Equal(t, after.Fingerprint(), opened.Fingerprint())
 }
 
+func TestEvictionExchangesOnlyAClosedAndUnchangedFile(t *testing.T) {
+	for name, useFile := range map[string]func(memfs.FS) error{
+		"opened":  func(disk memfs.FS) error { return disk.SetUsage("cut", localfs.OpenForReading) },
+		"written": func(disk memfs.FS) error { return disk.WriteFile("cut", []byte("r2")) },
+		"unused":  func(memfs.FS) error { return nil },
+	} {
+		disk, stubs := createDirectory(t)
+		require.NoError(t, disk.WriteFile("cut", []byte("r1")))
+		before := statEntry(t, stubs, "cut")
+		err := stubs.ReplaceInPlace("clip", "cut", before.Fingerprint(), func() error {
+			require.NoError(t, useFile(disk))
+			return stubs.Exchange("clip", "cut")
+		})
+		require.Equal(t, name == "unused", err == nil, name)
+		require.Equal(t, name == "unused", statEntry(t, stubs, "cut").Placeholder != nil, name)
+		require.Equal(t, before.Identity, statEntry(t, stubs, "cut").Identity, name)
+		require.NotEqual(t, before.Identity, statEntry(t, stubs, "clip").Identity, name)
+	}
+}
+
 func TestDamageLosesOnlyTheRecordsThatItHits(t *testing.T) {
 	const recordCount = 20
 	for seed := range uint64(50) {

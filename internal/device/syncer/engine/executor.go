@@ -251,6 +251,7 @@ func (e *Engine) rebindNode(source, target *tree.Node) {
 		e.lostChanges.MarkReplacedMember(source, target)
 	}
 	e.lostChanges.TransferChange(source, target)
+	e.restoration.RecordRebinding(source)
 	if target.Base == readbase.Unused {
 		target.Base = source.Base
 	}

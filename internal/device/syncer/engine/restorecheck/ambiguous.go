@@ -120,6 +120,13 @@ func (r *Detector) TrackDirectory(node *tree.Node) {
 	}
 }
 
+// RecordRebinding runs before another node gets the local entry of source. A directory that the previous run has seen comes from no backup.
+func (r *Detector) RecordRebinding(source *tree.Node) {
+	if r.State.IsRestoreCheckPending && source.IsDirectory() && r.watchedEdits[source] == source.Fingerprint {
+		r.State.DepartedDirectories.SetRecord(source.Fingerprint.Identity, source.ID)
+	}
+}
+
 // findBackupTime returns the mtime of a local directory if it precedes the ctime. FAT and FUSE volumes need not maintain either.
 func (r *Detector) findBackupTime(directory *tree.Node) (backupTime int64, isFound bool) {
 	if formerID, hasDeparted := r.State.DepartedDirectories.FindRecord(directory.Fingerprint.Identity); hasDeparted && formerID != directory.ID {
