@@ -35,7 +35,7 @@ Every random test runs each seed again with drives. These were wrong in the firs
 
 One wrong guess was found by reading: the log was first compacted at each drop, with an fsync under the lock that every lookup needs. Drops are now appended.
 
-`scripts/check-stub-mutations` removes one rule at a time. The tests detect all 29. Three are found only by the random tests.
+`scripts/check-stub-mutations` removes one rule at a time. The tests detect all 29. Two are found only by the random tests.
 That only files in sync are evicted has no mutation, because both the planner and the policy check it, and removing the policy's check changed nothing.
 
 ## Small files

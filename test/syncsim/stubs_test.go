@@ -473,15 +473,20 @@ func TestMoveOfADirectoryExplainsNoAbsenceInIt(t *testing.T) {
 }
 
 func TestHydratedFileWithOtherBlockBoundariesIsUnchanged(t *testing.T) {
-	w, simulated, ana, ben := startWithDrive(t, unlimitedBytes, snapshot{})
-	blocks := []block.Block{block.New([]byte("first ")), block.New([]byte("second"))}
-	tokens, err := ana.server.UploadBlocks(t.Context(), w.namespace, blocks)
-	require.NoError(t, err)
-	claims := []api.BlockClaim{{Ref: blocks[0].Ref, Token: tokens[0]}, {Ref: blocks[1].Ref, Token: tokens[1]}}
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, ben := w.devices[0], w.devices[1]
+	ben.isOnDemand = true
+	var claims []api.BlockClaim
+	for index := range 100 { // A short block list would come with the listing.
+		part := block.New(fmt.Append(nil, "part ", index))
+		tokens, err := ana.server.UploadBlocks(t.Context(), w.namespace, []block.Block{part})
+		require.NoError(t, err)
+		claims = append(claims, api.BlockClaim{Ref: part.Ref, Token: tokens[0]})
+	}
 	w.commitDirectly(simulated, api.Operation{Op: api.OpPut, Path: "clip", Blocks: claims})
-	w.requireConvergence()
+	w.startWithFiles(nil)
 	require.NoError(t, ben.hydrateFile("clip"))
-	_, err = simulated.shards.PurgeByID(t.Context(), ownerScope, "", w.statFile("clip").FileID)
+	_, err := simulated.shards.PurgeByID(t.Context(), ownerScope, "", w.statFile("clip").FileID)
 	require.NoError(t, err)
 	w.committedSeq = w.getSeq()
 	require.Empty(t, w.requireConvergence())
