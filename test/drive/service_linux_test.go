@@ -77,6 +77,29 @@ func TestDriveOfTheService(t *testing.T) {
 	requireRemoteFile("b", "2")
 	testcluster.WaitUntil(t, "the new namespace is shown", func() bool { return syscall.Access(filepath.Join(mountpoint, "joined"), 0) == nil })
 
+	// The first read of the stub follows the remount, and the writer's close is the last use of the old mount.
+	require.NoError(t, os.WriteFile(filepath.Join(home, "complete", "stub"), []byte(strings.Repeat("remote", 100_000)), 0o644))
+	testcluster.WaitUntil(t, "the drive has the stub", func() bool { return syscall.Access(filepath.Join(mountpoint, "project", "stub"), 0) == nil })
+	reader, err := syscall.Open(filepath.Join(mountpoint, "project", "stub"), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	writer, err := os.Create(filepath.Join(mountpoint, "project", "render"))
+	require.NoError(t, err)
+	_, err = writer.WriteString("3")
+	require.NoError(t, err)
+	runCLI(0, "mount", "My Drive", "--background", "--cache-size", "2GB")
+	_, err = syscall.Read(reader, make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ENOTCONN)
+	_, _ = syscall.Close(reader), writer.Close() // Their filesystem is gone.
+	waitUntilMounted()
+	requireRemoteFile("render", "3")
+
+	require.NoError(t, os.Rename(filepath.Join(home, "disk"), filepath.Join(home, "unmounted")))
+	require.Error(t, os.WriteFile(filepath.Join(mountpoint, "joined", "hidden"), []byte("4"), 0o644))
+	testcluster.WaitUntil(t, "the missing cache is reported", func() bool { return strings.Contains(runCLI(0, "status"), "cache directory is missing") })
+	require.NoDirExists(t, filepath.Join(home, "disk"))
+	require.NoError(t, os.Rename(filepath.Join(home, "unmounted"), filepath.Join(home, "disk")))
+	waitUntilMounted()
+
 	openFile, err := os.OpenFile(filepath.Join(mountpoint, "project", "a"), os.O_RDWR, 0)
 	require.NoError(t, err)
 	runCLI(0, "service", "remove", "My Drive")

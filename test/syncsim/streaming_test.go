@@ -192,6 +192,10 @@ func TestAnUncommittedPrefetchIsDeleted(t *testing.T) {
 		"the file is truncated": func(w *world, ana, _ *device) { ana.writeFile("a.mov", ""); w.streamFor(time.Second) },
 		"the sender crashes":    func(w *world, ana, _ *device) { ana.crashClient(); ana.stopClient(); w.streamFor(130 * time.Second) },
 		"the receiver stops":    func(_ *world, _, ben *device) { ben.stopClient() },
+		"other files fill the receiver's volume": func(w *world, _, ben *device) {
+			ben.disk.FreeBytes = simulatedBlockSize
+			w.streamFor(5 * time.Second)
+		},
 		"the receiver crashes": func(w *world, _, ben *device) {
 			ben.crashClient()
 			ben.stopClient()

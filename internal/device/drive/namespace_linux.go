@@ -92,6 +92,11 @@ func (n *namespace) IsReadOnly() bool { return n.isReadOnly.Load() }
 
 // Acquire also succeeds while the engine is paused, as by a full disk, so that files can be read and deleted.
 func (n *namespace) Acquire(ctx context.Context) (*stub.Filesystem, func(), error) {
+	if n.lastEngine.Load() == nil { // The first engine creates the backing directory with its parents.
+		if err := n.drive.checkStateDirectory(); err != nil {
+			return nil, nil, err
+		}
+	}
 	running, release, err := n.handle.Acquire(ctx)
 	if err == nil {
 		n.lastEngine.Store(running)

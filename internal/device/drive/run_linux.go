@@ -28,6 +28,8 @@ const (
 	drainPollInterval = 50 * time.Millisecond
 	// budgetInterval is the time between two adjustments of the caches to each other and to the free space.
 	budgetInterval = 200 * time.Millisecond
+	// stateCheckInterval is the time between two calls of checkStateDirectory.
+	stateCheckInterval = 200 * time.Millisecond
 )
 
 // drive is one run of a mount.
@@ -39,9 +41,11 @@ type drive struct {
 	budget                     *stub.Budget
 	filesystem                 *fusefs.Filesystem
 	catalog                    *catalog
+	// stateInfo identifies the state directory that this run has locked.
+	stateInfo os.FileInfo
 }
 
-// Run serves the drive until ctx ends or it is unmounted. If manager is then still running, it has a few seconds to send pending changes.
+// Run serves the drive until ctx ends, it is unmounted, or its cache directory disappears. If manager is then still running, it has a few seconds to send pending changes.
 // Those that remain are sent by the next run with the same cache directory.
 func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error) {
 	d := &drive{manager: manager, logger: slog.Default()}
@@ -53,6 +57,9 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 		return err
 	}
 	defer lock.Close()
+	if d.stateInfo, err = os.Stat(d.stateDirectory); err != nil {
+		return err
+	}
 	cacheSize := cmp.Or(config.CacheSize, DefaultCacheSize)
 	d.budget = stub.NewBudget(getBudgetLimit(cacheSize))
 	if d.cache, err = readcache.Open(readcache.Config{Directory: filepath.Join(d.stateDirectory, "blocks"), Size: cacheSize, Server: manager.GetClient()}); err != nil {
@@ -61,17 +68,34 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 	defer func() { err = errors.Join(err, d.cache.Close()) }()
 
 	var tasks sync.WaitGroup
+	var stateErr error
 	ctx, cancel := context.WithCancel(ctx)
 	d.catalog = newCatalog(ctx, d, &tasks)
 	d.filesystem = fusefs.New(d.catalog, d.cache, d.stateDirectory, d.logger)
 	if err = d.catalog.loadNamespaces(); err == nil {
 		tasks.Go(func() { d.adjustCacheSize(ctx, cacheSize) })
+		tasks.Go(func() {
+			for wait.Sleep(ctx, stateCheckInterval) == nil {
+				if stateErr = d.checkStateDirectory(); stateErr != nil {
+					cancel()
+				}
+			}
+		})
 		err = d.serveMount(ctx, &tasks)
 	}
 	cancel()
 	tasks.Wait()
 	d.drainChanges(context.WithoutCancel(ctx))
-	return errors.Join(err, d.catalog.closeNamespaces())
+	return errors.Join(err, stateErr, d.catalog.closeNamespaces())
+}
+
+// checkStateDirectory fails once the path of the state directory no longer names it, as after its disk was unmounted.
+// Saves in a new directory at that path would be hidden when the disk returns.
+func (d *drive) checkStateDirectory() error {
+	if info, err := os.Stat(d.stateDirectory); errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(info, d.stateInfo) {
+		return fmt.Errorf("the cache directory %s was unmounted, moved or replaced", d.stateDirectory)
+	}
+	return nil
 }
 
 func (d *drive) serveMount(ctx context.Context, tasks *sync.WaitGroup) error {

@@ -78,7 +78,9 @@ func (f *Filesystem) finishRequest(request *requestContext, err error) fuse.Stat
 	if request.cancel != nil {
 		request.cancel()
 	}
-	if err != nil && isCanceled {
+	if err != nil && isCanceled && f.ctx.Err() != nil {
+		return fuse.Status(syscall.ENOTCONN) // A service outlasts its drive, and a program would retry after EINTR indefinitely.
+	} else if err != nil && isCanceled {
 		return fuse.EINTR
 	}
 	return f.convertError(err)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,6 +85,7 @@ func (f *Filesystem) Serve(ctx context.Context, mountpoint string, onMounted fun
 	go func() {
 		defer stopServing()
 		server.Serve()
+		f.releaseAllHandles()
 	}()
 	go f.invalidations.sendInvalidations(servingContext, server)
 	if err := server.WaitMount(); err != nil {
@@ -99,6 +102,17 @@ func (f *Filesystem) Serve(ctx context.Context, mountpoint string, onMounted fun
 	err = detachMount(mountpoint)
 	f.FlushMappings()
 	return err
+}
+
+// releaseAllHandles follows the end of the connection, at which the kernel drops the releases of the last open files.
+// In a service, their descriptors would otherwise make them count as open for writing on the next mount.
+func (f *Filesystem) releaseAllHandles() {
+	f.table.mutex.RLock()
+	ids := slices.Collect(maps.Keys(f.table.handles))
+	f.table.mutex.RUnlock()
+	for _, id := range ids {
+		f.Release(nil, &fuse.ReleaseIn{Fh: id})
+	}
 }
 
 // FlushMappings puts into the backing directories what processes have written through mappings. The drive must have been mounted.

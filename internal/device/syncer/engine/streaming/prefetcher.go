@@ -81,6 +81,7 @@ func (p *Prefetcher) RunStep(ctx context.Context, announcements []api.Announceme
 		}
 		return isExpired
 	})
+	p.freeSpace()
 	if !isActive {
 		return
 	}
@@ -93,6 +94,22 @@ func (p *Prefetcher) RunStep(ctx context.Context, announcements []api.Announceme
 	for _, upload := range p.uploads {
 		for len(upload.batches) > 0 && p.fetchCount < maxFetchCount {
 			p.startFetch(upload)
+		}
+	}
+}
+
+// freeSpace deletes the newest prefetches of a volume that other files have filled, until the rest take at most twice its free space.
+// The margin over the bound of planBlocks keeps a small save from deleting a prefetch that has reached that bound.
+func (p *Prefetcher) freeSpace() {
+	keptSizeByVolume := map[string]int64{}
+	for _, upload := range p.uploads {
+		if upload.prefetch == nil || upload.fetchedSize == 0 {
+			continue
+		}
+		if size := keptSizeByVolume[upload.volumePath] + upload.fetchedSize; size/2 > p.Filesystem.GetFreeBytes(upload.volumePath) {
+			p.endPrefetch(upload)
+		} else {
+			keptSizeByVolume[upload.volumePath] = size
 		}
 	}
 }
