@@ -154,6 +154,10 @@ var lifecycleScenarios = map[string]func(*testing.T, *laptop){
 		require.Contains(t, combined.Reason, "config.json")
 		require.Len(t, combined.Directories, 4)
 		require.Contains(t, l.runCLI(1, "service", "remove", "concurrent0"), "config.json")
+		l.writeFile(configPath, `{"format_version": 1, "folders": []}`)
+		require.Contains(t, l.runCLI(1, "service", "remove", "concurrent0"), `unknown field "folders"`)
+		l.writeFile(configPath, `{"format_version": 1, "directories": [{"path": "/films/"}]}`)
+		require.Contains(t, l.runCLI(1, "service", "remove", "concurrent0"), `expected "/films"`)
 		l.writeFile("concurrent3/a", "1")
 		waitForRemoteFile(t, l.Device, namespace, "a", "1")
 	},

@@ -3,7 +3,9 @@
 package service
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,6 +65,14 @@ type Config struct {
 	DownloadLimit int64       `json:"download_limit,omitempty"`
 	Directories   []Directory `json:"directories,omitempty"`
 	Drive         Drive       `json:"drive,omitzero"`
+}
+
+// UnmarshalJSON refuses an unknown key, because a damaged or misspelled one would silently stop the entries beneath it.
+func (c *Config) UnmarshalJSON(data []byte) error {
+	type fields Config
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode((*fields)(c))
 }
 
 // Directory is a synced directory. The rest of its binding is in the directory itself.
@@ -154,6 +164,9 @@ func (c *Config) Validate() error {
 		// JSON would replace the bytes of another encoding.
 		if !filepath.IsAbs(path) || !utf8.ValidString(path) {
 			return fmt.Errorf("path is %q, expected an absolute path in UTF-8", path)
+		}
+		if path != filepath.Clean(path) {
+			return fmt.Errorf("path is %q, expected %q", path, filepath.Clean(path))
 		}
 		for _, other := range paths[:index] {
 			if syncer.ContainsPath(path, other) || syncer.ContainsPath(other, path) {

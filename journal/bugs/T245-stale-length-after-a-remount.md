@@ -1,0 +1,9 @@
+# T245: a new mount shows an earlier length of a file that the old mount still writes
+
+**Found by** an independent test of streaming and the background service.
+
+**Symptom.** A drive of root was mounted again while a new file was open. Later writes succeeded and reached the server, but the new mount returned the earlier length, also once it was `synced`.
+
+**Cause.** With passthrough, which needs root, the old descriptor writes to the backing file without a request. Nothing invalidates the attributes of the new mount, which the kernel keeps for a minute.
+
+**Open.** The engine finds the change, and could invalidate the node when it hashes a file that no handle has written.
