@@ -72,3 +72,5 @@ The rest is the commit that blocks planning, because each file needs a step for 
 - On a volume whose inode numbers change between mounts, a deletion that precedes the first scan can be undone.
 - The order of use is not stored, so a restart falls back to the time of each file's hydration or last write.
 - An evicted file is read once more, by retention, before it is unlinked.
+- One of about 3,300 runs on new seeds made a needless conflict copy (`-run 'TestRandomOperationsReachASyncedSubdirectory/^stubs' -first-seed 70057 -seeds 1`), and lost nothing.
+  A file was hydrated right after a crash. The likely cause, not confirmed, is that its new ctime hides that it was a download which the crash left unrecorded.
