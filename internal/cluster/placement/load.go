@@ -47,9 +47,10 @@ type LoadInput struct {
 	Loads  []GroupLoad
 	// Nodes and Gateways are those of PlanGroups.
 	Nodes, Gateways []Node
-	// CPUFractions holds, by node ID, the share of its cores that a node has used throughout the period.
-	CPUFractions  map[string]float64
-	MaxShardBytes uint64
+	// CPUFractions holds, by node ID, the share of its cores that a node has used throughout the period, and PeakCPUFractions
+	// the highest share. The first shows that a node is busy, and only the second that it has cores to spare.
+	CPUFractions, PeakCPUFractions map[string]float64
+	MaxShardBytes                  uint64
 }
 
 // LoadActionKind says what a LoadAction does, and why.
@@ -187,7 +188,7 @@ func (p *loadPlanner) canHost(current, voters []string) bool {
 }
 
 func (p *loadPlanner) canReceive(nodeID string, addedLoad float64, busyID string, maxRatio float64) bool {
-	return p.nodeLoads[nodeID]+addedLoad <= maxRatio*p.nodeLoads[busyID] && p.CPUFractions[nodeID] < maxReceiverRatio*p.CPUFractions[busyID]
+	return p.nodeLoads[nodeID]+addedLoad <= maxRatio*p.nodeLoads[busyID] && p.PeakCPUFractions[nodeID] < maxReceiverRatio*p.CPUFractions[busyID]
 }
 
 // computeGain returns by how much a move lowers the sum of the nodes' squared loads, or 0 if it is not allowed.
@@ -264,7 +265,7 @@ func (p *loadPlanner) placeChild(parent Group, utilization, childShare float64, 
 			return parent, true
 		}
 	}
-	return parent, utilization >= busyUtilization && !slices.ContainsFunc(parent.Voters, func(nodeID string) bool { return p.CPUFractions[nodeID] >= busyCPUFraction })
+	return parent, utilization >= busyUtilization && !slices.ContainsFunc(parent.Voters, func(nodeID string) bool { return p.PeakCPUFractions[nodeID] >= busyCPUFraction })
 }
 
 // planSplitBySize splits the largest shard above the limit. A namespace cannot be divided, so the others must be worth a group.

@@ -129,6 +129,7 @@ func (s *loadSimulation) measure() LoadInput {
 	for _, node := range s.nodes {
 		input.CPUFractions[node.ID] = min(addError(cpuFractions[node.ID]), 1)
 	}
+	input.PeakCPUFractions = input.CPUFractions
 	totalShare := sumWeights(s.namespaces, getShare)
 	for groupID, namespaces := range s.listNamespaces() {
 		share := sumWeights(namespaces, getShare)

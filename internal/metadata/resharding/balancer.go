@@ -177,7 +177,8 @@ func (b *Balancer) buildInput() placement.LoadInput {
 	latest := b.samples[len(b.samples)-1]
 	current, routes := latest.clusterMap, latest.clusterMap.GetRoutes()
 	input := placement.LoadInput{
-		Groups: current.Groups, Loads: make([]placement.GroupLoad, len(current.Groups)), CPUFractions: map[string]float64{},
+		Groups: current.Groups, Loads: make([]placement.GroupLoad, len(current.Groups)),
+		CPUFractions: map[string]float64{}, PeakCPUFractions: map[string]float64{},
 		Nodes: current.ListPlacementNodes(clustermap.RoleMetadata), Gateways: current.ListPlacementNodes(clustermap.RoleGateway),
 		MaxShardBytes: uint64(maxShardSize.Get(b.Settings)),
 	}
@@ -185,7 +186,8 @@ func (b *Balancer) buildInput() placement.LoadInput {
 	for _, member := range input.Nodes {
 		input.CPUFractions[member.ID] = 1
 		for _, taken := range b.samples {
-			input.CPUFractions[member.ID] = min(input.CPUFractions[member.ID], taken.reports[member.ID].GetStats().GetCpuFraction())
+			fraction := taken.reports[member.ID].GetStats().GetCpuFraction()
+			input.CPUFractions[member.ID], input.PeakCPUFractions[member.ID] = min(input.CPUFractions[member.ID], fraction), max(input.PeakCPUFractions[member.ID], fraction)
 		}
 		canSplit = canSplit && !latest.reports[member.ID].GetStats().GetIsExporting() // A split would restart the backup.
 	}

@@ -87,7 +87,10 @@ func TestSustainedLoadStartsOneSplitOntoTheIdleNodes(t *testing.T) {
 
 func TestBalancerWaits(t *testing.T) {
 	for name, modify := range map[string]func(*measurement, int){
-		"bursts":        func(taken *measurement, index int) { taken.voterStats.CpuFraction = min(float64(index%5), 0.9) },
+		"bursts": func(taken *measurement, index int) { taken.voterStats.CpuFraction = min(float64(index%5), 0.9) },
+		"dips of saturated nodes": func(taken *measurement, index int) {
+			taken.statistics.Utilization, taken.voterStats.CpuFraction = 0.65, min(0.6+float64(index%5), 0.9)
+		},
 		"backup":        func(taken *measurement, _ int) { taken.voterStats.IsExporting = true },
 		"missing voter": func(taken *measurement, _ int) { taken.isHealthy = false },
 		"slow disk": func(taken *measurement, _ int) {
