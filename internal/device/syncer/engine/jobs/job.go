@@ -84,12 +84,23 @@ const (
 	maxFilesPerBatch   = 128
 	maxBytesPerBatch   = 4 << 20
 	maxBatchJobCount   = 8
+	// A batch takes slotsPerBatch slots of its lane, unless it mostly waits for round trips; see Job.countSlots.
+	slotsPerBatch = 4
 	// A larger file has its own job, in a lane by kind and size, so that it never waits for a much larger one.
 	maxJobsPerLane = 2
 	laneSizeFactor = 16
 	// maxUploadsWithBlocks bounds the files whose blocks wait in memory for a commit, apart from running jobs.
 	maxUploadsWithBlocks = 16
 )
+
+// countSlots returns the share of its lane that j takes. A full upload batch needs at least two round trips
+// and holds at most 2*maxBytesPerBatch, so a distant server gets the frames of a render only if many run at once.
+func (j *Job) countSlots() int {
+	if isFullUpload := j.kind == Upload && j.size >= maxBytesPerBatch && j.size <= 2*maxBytesPerBatch; j.lane != batchLane || isFullUpload {
+		return 1
+	}
+	return slotsPerBatch
+}
 
 // selectLane returns the lane for a job of size bytes. One of a long sequence leaves room for others.
 func (s *Scheduler) selectLane(kind Kind, size int64, isInLongSequence bool) (selected lane, hasCapacity bool) {
@@ -103,11 +114,13 @@ func (s *Scheduler) selectLane(kind Kind, size int64, isInLongSequence bool) (se
 }
 
 // HasCapacity reports whether another batch of small files may start.
-func (s *Scheduler) HasCapacity() bool { return s.laneCounts[batchLane] < maxBatchJobCount }
+func (s *Scheduler) HasCapacity() bool {
+	return s.laneCounts[batchLane] < maxBatchJobCount*slotsPerBatch
+}
 
 // HasPriorityCapacity is HasCapacity for a small change, which may overtake a bulk transfer.
 func (s *Scheduler) HasPriorityCapacity() bool {
-	return s.laneCounts[batchLane] < 2*maxBatchJobCount
+	return s.laneCounts[batchLane] < 2*maxBatchJobCount*slotsPerBatch
 }
 
 // A sequence is the files of one directory that have one extension, such as the frames of a render.

@@ -211,7 +211,7 @@ func (s *Scheduler) launchBatch(ctx context.Context, key batchKey) {
 }
 
 func (s *Scheduler) launchJob(ctx context.Context, launched *Job) {
-	s.laneCounts[launched.lane]++
+	s.laneCounts[launched.lane] += launched.countSlots()
 	ctx, cancel := context.WithCancel(flow.WithTransferSize(flow.WithPreemption(ctx), max(launched.size, launched.sequenceSize)))
 	for index, node := range launched.nodes {
 		switch launched.kind {
@@ -254,7 +254,7 @@ func (s *Scheduler) launchJob(ctx context.Context, launched *Job) {
 
 // completeJob records the results. Each is used only if the node is still in the state that the job saw.
 func (s *Scheduler) completeJob(completed *Job) {
-	s.laneCounts[completed.lane]--
+	s.laneCounts[completed.lane] -= completed.countSlots()
 	s.Queue.ReportProgress()
 	s.mayHaveLeftovers = s.mayHaveLeftovers || completed.kind == Download
 	for index, node := range completed.nodes {
