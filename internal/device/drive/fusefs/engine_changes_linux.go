@@ -82,6 +82,8 @@ func (e engineFilesystem) moveEntry(sourcePath, targetPath string, isExchange bo
 	moved, replaced := e.findNode(sourcePath), e.findNode(targetPath)
 	if isExchange && len(e.table.listHandles(replaced)) > 0 {
 		return staging.ErrInUse // It was opened since the engine's probe.
+	} else if err := e.volume.checkScannedLocked(sourcePath, targetPath); err != nil {
+		return err
 	} else if err := move(sourcePath, targetPath); err != nil {
 		return err
 	}
@@ -119,7 +121,9 @@ func (e engineFilesystem) removeEntry(entryPath string, remove func(string) erro
 	e.volume.pathLock.Lock()
 	defer e.volume.pathLock.Unlock()
 	at, wasKnown := e.findLocation(entryPath), e.findNode(entryPath) != nil
-	if err := remove(entryPath); err != nil {
+	if err := e.volume.checkScannedLocked(entryPath); err != nil {
+		return err
+	} else if err := remove(entryPath); err != nil {
 		return err
 	}
 	if e.reportChange(entryPath, at, wasKnown); wasKnown {
@@ -136,25 +140,30 @@ func (e engineFilesystem) RemoveDirectory(directoryPath string) error {
 	return e.removeEntry(directoryPath, e.Filesystem.RemoveDirectory)
 }
 
-// reportCreation passes on err, the result of creating entryPath.
-func (e engineFilesystem) reportCreation(entryPath string, err error) error {
-	if at := e.findLocation(entryPath); err == nil {
-		e.reportChange(entryPath, at, false)
-		e.reportArrival(entryPath, at)
+func (e engineFilesystem) createEntry(entryPath string, create func() error) error {
+	e.volume.pathLock.RLock()
+	defer e.volume.pathLock.RUnlock()
+	if err := e.volume.checkScannedLocked(entryPath); err != nil {
+		return err
+	} else if err := create(); err != nil {
+		return err
 	}
-	return err
+	at := e.findLocation(entryPath)
+	e.reportChange(entryPath, at, false)
+	e.reportArrival(entryPath, at)
+	return nil
 }
 
 func (e engineFilesystem) MakeDirectory(directoryPath string) error {
-	return e.reportCreation(directoryPath, e.Filesystem.MakeDirectory(directoryPath))
+	return e.createEntry(directoryPath, func() error { return e.Filesystem.MakeDirectory(directoryPath) })
 }
 
 func (e engineFilesystem) MakeSymlink(target, linkPath string) error {
-	return e.reportCreation(linkPath, e.Filesystem.MakeSymlink(target, linkPath))
+	return e.createEntry(linkPath, func() error { return e.Filesystem.MakeSymlink(target, linkPath) })
 }
 
 func (e engineFilesystem) MakeHardLink(oldPath, newPath string) error {
-	return e.reportCreation(newPath, e.Filesystem.MakeHardLink(oldPath, newPath))
+	return e.createEntry(newPath, func() error { return e.Filesystem.MakeHardLink(oldPath, newPath) })
 }
 
 // reportAttributes passes on err, the result of setting attributes of entryPath.

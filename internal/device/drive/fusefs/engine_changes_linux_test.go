@@ -11,6 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
@@ -131,4 +132,23 @@ func TestAnotherRevisionIsAnotherNode(t *testing.T) {
 	require.Equal(t, []readbase.Event{
 		{Kind: readbase.Written, DirectoryIdentity: watchKey, Name: "file"}, {Kind: readbase.Read, DirectoryIdentity: watchKey, Name: "file"},
 	}, f.tracker.TakeEvents())
+}
+
+func TestEngineAvoidsAMovedDirectoryUntilItsNextScan(t *testing.T) {
+	const stagedPath = ".tessera/staged"
+	f := newFixture(t, "a/file", "b/other", "ab/file", stagedPath)
+	var requestedPaths []string
+	f.tracker.requestScan = func(path string, _ bool) { requestedPaths = append(requestedPaths, path) }
+	f.lookUpNames("a")
+	f.lookUpNames("b")
+	exchange := fuse.RenameIn{InHeader: fuse.InHeader{NodeId: f.volume.root.id}, Newdir: f.volume.root.id, Flags: unix.RENAME_EXCHANGE}
+	require.Equal(t, fuse.OK, f.Rename(nil, &exchange, "a", "b"))
+	require.ErrorIs(t, f.engine.Rename(stagedPath, "a/new"), localfs.ErrChanged)
+	require.ErrorIs(t, f.engine.MakeDirectory("b/new"), localfs.ErrChanged)
+	require.ErrorIs(t, f.engine.RemoveFile("b/file"), localfs.ErrChanged)
+	require.NoError(t, f.engine.RemoveFile("ab/file"))
+
+	f.tracker.BeginScan()()
+	require.Subset(t, requestedPaths, []string{"a", "b"})
+	require.NoError(t, f.engine.Rename(stagedPath, "a/new"))
 }

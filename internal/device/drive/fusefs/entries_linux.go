@@ -264,6 +264,8 @@ func (v *Volume) renameEntry(request *requestContext, source, target location, f
 	if err != nil {
 		return err
 	}
+	isDirectoryMove, allowScans := v.excludeScans(source, target)
+	defer allowScans()
 	v.pathLock.Lock()
 	defer v.pathLock.Unlock()
 	sourcePath, sourceErr := v.getChildPathLocked(source)
@@ -290,7 +292,9 @@ func (v *Volume) renameEntry(request *requestContext, source, target location, f
 	if err != nil {
 		return err
 	}
-	table.moveEntry(source, target, isExchange)
+	if table.moveEntry(source, target, isExchange); isDirectoryMove {
+		v.movedPaths = append(v.movedPaths, sourcePath, targetPath)
+	}
 	if v.reportArrival(target, targetPath, table.findNode(target.parent, target.name)); isExchange {
 		v.reportArrival(source, sourcePath, table.findNode(source.parent, source.name))
 	}

@@ -39,6 +39,10 @@ type Volume struct {
 	root       *node
 	// pathLock is shared by requests that use a path, and exclusive for changes of the paths of nodes.
 	pathLock sync.RWMutex
+	// movedPaths, which pathLock guards, are the sources and targets of the directory moves since the last scan began.
+	movedPaths []string
+	// scanSemaphore is held for a scan or a directory move, before pathLock.
+	scanSemaphore chan struct{}
 	// tracker belongs to the running engine, and is nil if there is none.
 	tracker     atomic.Pointer[Tracker]
 	handleCount atomic.Int64
@@ -52,7 +56,7 @@ type Volume struct {
 
 // AddVolume returns a volume for the Catalog.
 func (f *Filesystem) AddVolume(store Store) *Volume {
-	volume, hash := &Volume{filesystem: f, store: store}, fnv.New64a()
+	volume, hash := &Volume{filesystem: f, store: store, scanSemaphore: make(chan struct{}, 1)}, fnv.New64a()
 	hash.Write([]byte(store.GetDirectory()))
 	volume.root = f.table.addRoot(volume, hash.Sum64())
 	return volume

@@ -237,7 +237,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, Volumes: e.volumes, Database: config.Database, Filesystem: config.Filesystem, Now: config.Now, RunJob: runJob,
 	}
 	e.local = &observer.Observer{
-		Restoration: e.restoration, Storage: e.storage,
+		Restoration: e.restoration, Storage: e.storage, BeginScan: config.BeginScan,
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Writers: e.writers,
 		Accesses: e.accesses, Volumes: e.volumes, Usage: e.usage, Holds: e.holds, Rules: e.rules, Disk: e.disk, Recovery: e.recovery,
 		Siblings: config.Siblings, Now: config.Now, IsWatched: config.IsWatched, WatchDirectory: config.WatchDirectory, Namespace: config.Namespace,

@@ -94,6 +94,8 @@ type Config struct {
 	AdmitVerification func(byteCount int64) bool
 	// IsWatched, if set, reports whether the owner requests a scan of each change.
 	IsWatched func() bool
+	// BeginScan, if set, precedes each scan. The owner may keep the directory from changing until endScan.
+	BeginScan func() (endScan func())
 	// Accesses, if set, reports what applications read. Without it, only their bytes show that saves are stale.
 	Accesses accesswatch.Tracker
 	// Stubs, if set, makes the directory an on-demand one, and replaces Filesystem. Files are then installed as stubs unless they are pinned.

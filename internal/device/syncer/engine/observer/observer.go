@@ -47,6 +47,7 @@ type Observer struct {
 	Siblings       *siblings.Registry
 	Now            func() time.Time
 	IsWatched      func() bool
+	BeginScan      func() (endScan func())
 	WatchDirectory func(path string, identity uint64)
 	Namespace      api.NamespaceID
 	Inbox          interface {
@@ -105,6 +106,9 @@ func (o *Observer) EndRun() {
 
 // ScanChanges updates the local tree from the inbox.
 func (o *Observer) ScanChanges() error {
+	if o.BeginScan != nil {
+		defer o.BeginScan()()
+	}
 	o.Holds.DiscardCensus()
 	o.Usage.PollLinkedFiles()
 	finishScan := o.Storage.BeginScan()
