@@ -26,7 +26,7 @@
 
 ## Cost
 
-There is no drive that fetches files on demand. A project that is larger than a disk needs `sync NAMESPACE:PATH`, `--only` or `--exclude`.
+Until the [second drive](drive.md), nothing fetched files on demand, and a project that was larger than a disk needed `sync NAMESPACE:PATH`, `--only` or `--exclude`.
 The code, its tests and its page are in 8ab93c0; [mount.md](mount.md), [mount-groups.md](mount-groups.md) and [mount-speed.md](mount-speed.md) describe its design.
 
 `test/independent` ran two sync clients and a mount. It now runs three sync clients, and has lost the exemptions for a stopped mount and the check of a mount's delay.
