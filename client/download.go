@@ -23,7 +23,7 @@ func (c *Client) Download(ctx context.Context, namespace api.NamespaceID, file a
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelBatchCount)
+	group.SetLimit(parallelFetchCount)
 	lastWritten := make(chan struct{})
 	close(lastWritten)
 	transferSize := file.Size

@@ -22,8 +22,10 @@ const (
 	// SingleRequestSize is the largest file that Save sends in one request.
 	SingleRequestSize = 1 << 20
 
-	batchSize          = 4 << 20
-	parallelBatchCount = 12
+	batchSize = 4 << 20
+	// A batch takes a round trip and three fsyncs, so 12 at a time limited an upload to about 350 MB/s; see journal/drive.md.
+	parallelBatchCount = 24
+	parallelFetchCount = 12
 	parallelPageCount  = 4
 	// Garbage collection can remove uploaded blocks before their commit, which then uploads them again.
 	maxUploadRounds = 8

@@ -16,7 +16,7 @@ import (
 
 const (
 	maxSectionSize = 8 << 20
-	// The sections beyond parallelBatchCount batches are being hashed, or wait for the reply that says which blocks are missing.
+	// Some of these sections are being hashed, or wait for the reply that says which blocks are missing.
 	parallelSectionCount = 10
 )
 

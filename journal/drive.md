@@ -3,7 +3,7 @@
 ## Problem
 
 A laptop cannot hold a project. The [first mount](mount.md) had its own copy of sync's rules and was [removed](mount-removal.md) after a test found 14 ways to lose data.
-This one serves a backing directory that the ordinary engine syncs, with [stubs](stubs.md) for absent content. What remained to decide was how FUSE and the engine share that directory.
+This one serves a backing directory that the ordinary engine syncs, with stubs for absent content. What remained to decide was how FUSE and the engine share that directory.
 
 ## Decisions
 
@@ -37,6 +37,27 @@ A file that starts empty uses passthrough, which needs `CAP_SYS_ADMIN`. Without 
 The kernel's writeback cache would batch those. It was not built: a write that has returned would no longer survive a crash of the drive, and the kernel would own the mtime.
 
 Reads of existing files do not use passthrough, because the drive would not see them.
+
+### Until the server has acknowledged
+
+`scripts/measure-drive --cache-directory /var/tmp --row-seconds 3 write card render`, 40 ms, on a 32-core VM that also runs the cluster. Its host withheld 1 to 3 cores on average. Versions alternated.
+
+| Change | Row | Before | After |
+|---|---|--:|--:|
+| 24 upload batches of a file in flight instead of 12 | Write 2 GiB | 8.8, 5.7 and 7.8 s | 5.9, 4.5 and 4.3 s |
+| The same | Offload 40 clips of 50 MiB | 196, 289 and 242 MB/s | 261, 277 and 280 MB/s, within the noise |
+| 32 full upload batches of smaller files at once instead of 8 | Render frames of 2 MiB | 31, 34 and 35 frames/s | 31, 47 and 49 frames/s |
+
+Both changes were in one build; a frame is one batch and a clip is not batched with others, so each row sees only one of them. Peak memory stayed near 410 MiB.
+
+| Of the 4.3 to 4.5 s for 2 GiB | Time | Limit |
+|---|--:|--:|
+| The program writes | 0.85 s, concurrent with the upload | The backing volume |
+| The upload reaches its rate: new connections, and the SDK's bound on bytes in transit | About 1.5 s, for 200 MiB | A few round trips |
+| The rest is sent, at 700 to 850 MB/s | About 2.7 s | 96 MiB in flight at 40 ms is 2.5 GB/s, so each batch spends 80 ms in the servers |
+| Hash, fsync and commit after the last block | Under 0.25 s | One round trip |
+
+A render is limited by its reads: eight threads get a frame in 60 to 110 ms at the median, and in 1 s at the 99th percentile, which is the same ramp. A card falls to 250 MB/s once the copy has ended and only two clips are uploaded at a time.
 
 ## Failures and wrong guesses
 

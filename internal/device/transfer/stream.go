@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	parallelSectionCount = 12
+	parallelSectionCount = 24
 	// A section of a preallocated file counts as written once its last tailSize bytes, or those of one of the next maxProbeCount sections, are not all zero.
 	tailSize, maxProbeCount = 4 << 10, 64
 	// Bytes that may never be committed are scheduled like a transfer of at least speculativeSize bytes, so that saves overtake them.
