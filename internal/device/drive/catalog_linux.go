@@ -139,7 +139,7 @@ func (c *catalog) retireNamespace(former *namespace) {
 	}
 	delete(c.formerInfo, former.id)
 	delete(c.namespaces, former.id)
-	c.publishLocked()
+	defer c.publishLocked() // Only the marker keeps the namespace hidden after a crash, when its files cannot be verified.
 	err := former.stop()
 	if err == nil && statErr == nil {
 		err = os.WriteFile(former.directory+retiredSuffix, nil, 0o600)
