@@ -6,4 +6,6 @@
 
 **Cause.** With passthrough, which needs root, the old descriptor writes to the backing file without a request. Nothing invalidates the attributes of the new mount, which the kernel keeps for a minute.
 
-**Open.** The engine finds the change, and could invalidate the node when it hashes a file that no handle has written.
+**Fix.** When the engine opens a file that this mount has not written, the kernel drops its attributes and pages. Until the old descriptor is closed, the new mount can still lag behind it.
+
+**Test.** `TestDriveOfTheService` in `test/drive`, as root.

@@ -89,9 +89,18 @@ func TestDriveOfTheService(t *testing.T) {
 	runCLI(0, "mount", "My Drive", "--background", "--cache-size", "2GB")
 	_, err = syscall.Read(reader, make([]byte, 1))
 	require.ErrorIs(t, err, syscall.ENOTCONN)
-	_, _ = syscall.Close(reader), writer.Close() // Their filesystem is gone.
 	waitUntilMounted()
-	requireRemoteFile("render", "3")
+	requireLocalRender := func(expected string) {
+		t.Helper()
+		content, err := os.ReadFile(writer.Name())
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content))
+	}
+	requireLocalRender("3")
+	lateByteCount, _ := writer.WriteString("late") // It succeeds only with passthrough.
+	_, _ = syscall.Close(reader), writer.Close()   // Their filesystem is gone.
+	requireRemoteFile("render", "3late"[:1+lateByteCount])
+	requireLocalRender("3late"[:1+lateByteCount])
 
 	require.NoError(t, os.Rename(filepath.Join(home, "disk"), filepath.Join(home, "unmounted")))
 	require.Error(t, os.WriteFile(filepath.Join(mountpoint, "joined", "hidden"), []byte("4"), 0o644))

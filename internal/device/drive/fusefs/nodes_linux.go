@@ -24,7 +24,9 @@ type node struct {
 	watchKey atomic.Uint64
 	// mayBeCached means that the kernel may have pages of the file, and can serve a read without a request.
 	mayBeCached atomic.Bool
-	io          ioState
+	// hasHadWriter means that a process has opened the file for writing through this mount.
+	hasHadWriter atomic.Bool
+	io           ioState
 	// hydrationMutex allows one download of the file at a time.
 	hydrationMutex sync.Mutex
 	// hasUnsyncedHydration means that a power loss could bring the stub back.
