@@ -10,4 +10,4 @@
 
 **Test.** `TestUnlistedDirectoryThatBecomesIgnoredNeverLooksEmpty` in `test/syncsim`.
 
-**Cost.** A move of such a directory to an ignored path counts as the deletion of entries that the user has not seen. The directory therefore returns at its old path, with a conflict that calls it changed and deleted.
+**Cost.** A move of such a directory to an ignored path counts as the deletion of entries that the user has not seen. The directory therefore returns at its old path, with a conflict that calls it changed and deleted. The drive now lists it before such a move (T212).

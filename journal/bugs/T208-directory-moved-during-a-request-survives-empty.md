@@ -10,5 +10,8 @@
 
 **Test.** `TestUnlistedDirectoryMovedDuringARequestSurvivesItsDeletion` in `test/syncsim`.
 
-**Limit.** A move after the deletion has been applied to the remote tree, and before the removal on disk, still keeps only the entries that were listed. The others remain in the history.
-That interval is milliseconds, unless the connection fails within it.
+**Second fix.** A move between the application of the deletion and the removal on disk still kept the directory empty. That interval was milliseconds, unless the connection failed within it.
+The follower now removes unlisted directories from the disk before it applies their deletion (`follower/deletions.go`), so the filesystem orders the removal and the move. If the move is first, the entry waits up to 5 s for the scan, and the directory is rescued.
+`TestUnlistedDirectoryMovedJustBeforeItsRemovalKeepsItsEntries` tests that.
+
+**Cost.** As in a synced directory, a move of an ancestor during the removal keeps only what is still on disk. The rest remains in the history.

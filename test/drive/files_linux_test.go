@@ -32,6 +32,7 @@ var fileScenarios = map[string]scenario{
 	"LocksSpanHydration":           testLocksSpanHydration,
 	"AttributesAndSymlinks":        testAttributesAndSymlinks,
 	"UnlistedDirectories":          testUnlistedDirectories,
+	"UnlistedDirectoryIsIgnored":   testUnlistedDirectoryIsIgnored,
 	"LargeDirectories":             testLargeDirectories,
 	"MoveBetweenNamespaces":        testMoveBetweenNamespaces,
 	"WorkingDirectoryIsMoved":      testWorkingDirectoryIsMoved,
@@ -319,6 +320,20 @@ func testUnlistedDirectories(t *testing.T, ana, ben *device) {
 	require.Equal(t, "moved", ana.runShell("mv moved new/moved; cat new/moved/inner/file; rm -r deleted"))
 	ana.waitUntilSynced()
 	ben.requireRemoteFiles(map[string]string{"removed/inner/file": "removed", "replaced/inner/file": "replaced", "new/moved/inner/file": "moved", "extended/inner/file": "extended"})
+}
+
+// T212: the directory returned to its old path with a conflict, and the moved one had no entries.
+func testUnlistedDirectoryIsIgnored(t *testing.T, ana, ben *device) {
+	expected := map[string]string{".tesseraignore": "scratch/\n", "footage/inner/clip": "clip"}
+	for path, content := range expected {
+		ben.saveRemoteFile(path, content)
+	}
+	ana.startDrive()
+	require.Equal(t, "clip", ana.runShell("ls >/dev/null; cat .tesseraignore >/dev/null; mkdir scratch; mv footage scratch; cat scratch/footage/inner/clip"))
+	ana.waitForHeldMove(ana.root, "footage")
+	require.NoDirExists(t, ana.getPath("footage"))
+	require.Empty(t, ben.listConflicts())
+	ben.requireRemoteFiles(expected)
 }
 
 func testMoveBetweenNamespaces(t *testing.T, ana, ben *device) {

@@ -261,6 +261,12 @@ func (v *Volume) renameEntry(request *requestContext, source, target location, f
 	if err == nil && mayReplace {
 		err = v.prepareRemoval(request, target)
 	}
+	if err == nil {
+		err = v.prepareIgnoredMove(request, source, target)
+	}
+	if err == nil && flags&unix.RENAME_EXCHANGE != 0 {
+		err = v.prepareIgnoredMove(request, target, source)
+	}
 	if err != nil {
 		return err
 	}

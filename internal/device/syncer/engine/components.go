@@ -228,7 +228,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, State: e.state, Transfers: e.transfers, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Session: e.session,
 		Selection: e.selection, Copies: e.copies, Predecessors: e.predecessors, Marks: e.marks, Commits: e.commits, Permissions: e.permissions,
 		Resolutions: e.resolutions, Restoration: e.restoration, Database: config.Database, StoreRootID: config.StoreRootID, RootID: config.RootID,
-		Listings: e.listings, IsConcurrent: config.MaxConcurrentFsyncs > 0,
+		Listings: e.listings, Disk: e.disk, IsConcurrent: config.MaxConcurrentFsyncs > 0,
 	}
 	e.unloader = &listings.Unloader{
 		Gate: e.gate, Store: e.store, Disk: e.disk, Stubs: config.Stubs, IsBusy: e.conditions.IsBusy, MaxNodeCount: config.MaxNodeCount,

@@ -113,6 +113,9 @@ func (e *Engine) prepareAction(ctx context.Context, action planner.Action) error
 		}
 		return e.saves.LinkStaleSave(action.Node)
 	case planner.MoveRemote:
+		if err := e.listings.CheckMovable(action.Node, e.predecessors.HasDepartureBeneath); err != nil {
+			return err
+		}
 		return e.saves.LinkStaleSave(action.Node)
 	case planner.Download, planner.Hydrate, planner.Evict, planner.MoveLocal, planner.VacateLocal, planner.DeleteLocal, planner.DownloadPackage, planner.DeletePackage, planner.DownloadGroup:
 		// Conflict copies need no exclusive rename: they are plain renames to new names, under which no application saves.

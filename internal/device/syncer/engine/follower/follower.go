@@ -58,6 +58,7 @@ type Follower struct {
 	Marks        *marks.Table
 	Commits      *commits.Queue
 	Listings     *listings.Tracker
+	Disk         interface{ DeleteLocal(node *tree.Node) error }
 	Permissions  *permissions.Keeper
 	Resolutions  interface{ SetOwnEntry(isOwnEntry bool) }
 	Database     *statedb.Database
@@ -73,6 +74,8 @@ type Follower struct {
 	isRootVerified bool
 	// postponedSeq is the last entry that has caused errScanPending. Each does so once, so that continuous writes cannot stop the journal.
 	postponedSeq api.Seq
+	// scanWaitTime is when removeUnlistedDirectories began to return errScanPending, or zero.
+	scanWaitTime time.Time
 }
 
 // UpdateRemoteTree settles the pending commit and brings the remote tree up to date. It reports whether planning may follow.
@@ -186,6 +189,9 @@ func (f *Follower) applyEntries(ctx context.Context, entries []api.JournalEntry)
 		}
 		destinations, err := f.listDestinations(ctx, entry)
 		if err != nil {
+			return err
+		}
+		if err := f.removeUnlistedDirectories(entry); err != nil {
 			return err
 		}
 		if err := f.recordDeletedMembers(entry); err != nil {

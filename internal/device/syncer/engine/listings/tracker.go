@@ -1,7 +1,7 @@
 // Package listings decides which directories of the remote tree are listed. Package follower lists them.
 //
 //  1. The remote tree has every child of a directory that lacks the flag tree.Unlisted. It may have some children of one that has it.
-//  2. No action is planned while an unlisted directory is required: one that is selected, deleted here, part of a package, or has a local child.
+//  2. No action is planned while an unlisted directory is required: one that is selected, deleted here, part of a package, awaited by a move, or has a local child.
 //  3. A Request succeeds only if its directory is listed. Otherwise it waits or gets an error, so an unlisted directory never looks empty.
 package listings
 
@@ -60,6 +60,8 @@ type Tracker struct {
 	candidates, required, pinned tree.Set
 	// demanded holds the directories for which callers wait.
 	demanded tree.Set
+	// awaitedByMoves holds the directories that CheckMovable requires.
+	awaitedByMoves tree.Set
 	// isSweepDue makes every unlisted directory a candidate. So does a change of selectionVersion or isRootPinned.
 	isSweepDue, isRootPinned bool
 	selectionVersion         int
@@ -71,6 +73,7 @@ type Tracker struct {
 func NewTracker(config Config) *Tracker {
 	return &Tracker{
 		Config: config, unlisted: map[*tree.Node]Depth{}, candidates: tree.Set{}, required: tree.Set{}, pinned: tree.Set{}, demanded: tree.Set{},
+		awaitedByMoves: tree.Set{},
 	}
 }
 
@@ -94,6 +97,7 @@ func (t *Tracker) TrackNode(node *tree.Node) {
 	}
 	delete(t.unlisted, node)
 	delete(t.required, node)
+	delete(t.awaitedByMoves, node)
 	delete(t.pinned, node)
 	t.isSweepDue = t.isSweepDue || node.HasFlag(tree.Pinned) || node.IsMoved(tree.Local)
 }
@@ -109,7 +113,7 @@ func (t *Tracker) IsPartial() bool {
 // GetRequiredDepth returns how much of directory, which has a remote entry, must be listed before anything is planned.
 func (t *Tracker) GetRequiredDepth(directory *tree.Node) Depth {
 	depth := t.getStoredDepth(directory)
-	if depth == None && (directory.IsDeletedLocally() || len(t.Trees.ListChildren(tree.Local, directory)) > 0) {
+	if depth == None && (directory.IsDeletedLocally() || t.awaitedByMoves.Contains(directory) || len(t.Trees.ListChildren(tree.Local, directory)) > 0) {
 		return Children
 	}
 	return depth
@@ -249,4 +253,9 @@ func (t *Tracker) MarkUnlisted(directory *tree.Node) {
 	directory.SetFlag(tree.Installing, false)
 	directory.SetFlag(tree.Unlisted, true)
 	t.Trees.MarkChanged(directory)
+}
+
+// ForgetRemovedDirectory follows the engine's removal of an incomplete directory from the disk, which is no move to an ignored path.
+func (t *Tracker) ForgetRemovedDirectory(directory *tree.Node) {
+	t.State.DetachedDirectories.DeleteRecord(directory.Fingerprint.Identity)
 }

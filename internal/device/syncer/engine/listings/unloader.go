@@ -76,7 +76,7 @@ func (u *Unloader) UnloadDirectories() error {
 				break
 			}
 			if u.Trees.SetRemote(child, nil); child.IsDirectory() {
-				u.State.DetachedDirectories.DeleteRecord(child.Fingerprint.Identity)
+				u.ForgetRemovedDirectory(child)
 			}
 		}
 	}

@@ -199,6 +199,19 @@ func (l *Log) RecordOwnDeparture(root *tree.Node) {
 	}
 }
 
+// recordDepartureInAncestors stores an empty record for each ancestor of formerPath. Path keys are hashes, so they allow no prefix query.
+func (l *Log) recordDepartureInAncestors(formerPath string) {
+	for ancestorPath := path.Dir(formerPath); ancestorPath != "." && !l.HasDepartureBeneath(ancestorPath); ancestorPath = path.Dir(ancestorPath) {
+		l.Database.SetPredecessors(statedb.NewPathKey(ancestorPath+"/"), statedb.Predecessors{})
+	}
+}
+
+// HasDepartureBeneath reports whether this device has taken another device's change from a path beneath directoryPath, at any time.
+func (l *Log) HasDepartureBeneath(directoryPath string) bool {
+	_, isFound := l.Database.FindPredecessors(statedb.NewPathKey(directoryPath + "/"))
+	return isFound
+}
+
 // RecordOwnDepartureFrom is RecordOwnDeparture for a subtree that has left rootPath.
 func (l *Log) RecordOwnDepartureFrom(root *tree.Node, rootPath string) {
 	members := map[string]map[string]statedb.Revision{} // By the path of a package.
@@ -225,6 +238,9 @@ func (l *Log) RecordOwnDepartureFrom(root *tree.Node, rootPath string) {
 			if document := tree.FindPackage(tree.Remote, node); document != nil && isRemotelyBeneath(document, root) {
 				members[path.Join(rootPath, tree.GetRelativePath(tree.Remote, root, document))][tree.GetRelativePath(tree.Remote, document, node)] = byFile.Revision
 			}
+		}
+		if byPath.Revision.Seq != 0 || node.HasUnreadRevision() {
+			l.recordDepartureInAncestors(formerPath)
 		}
 		byPath.AddVersion(statedb.Predecessor{FileID: node.FileID, ContentID: node.Remote.ID, IsTakenHere: true})
 		l.Database.SetPredecessors(statedb.NewPathKey(formerPath), byPath)
