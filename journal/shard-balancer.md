@@ -34,7 +34,7 @@ The likely cause showed in a second run, on a contended host: the detection of s
 ## Real processes
 
 `go test ./test/resharding -run '^$' -bench . -benchtime 1x`, on an idle 32-core machine. Each metadata node is pinned to one core, and 3,000 writers in a closed loop commit straight to the shards, without gateways or blocks.
-The runs used `balancer.period=5s`, and alternated three times with those without the balancer.
+The first runs used `balancer.period=5s`, and alternated three times with those without the balancer.
 
 | Benchmark | Without the balancer | With it |
 |---|---|---|
@@ -45,3 +45,18 @@ Twelve splits of namespaces with 100,000 entries, each with 20 devices saving th
 
 My first attempt to measure twice the nodes failed. With a period of 5 s the balancer began its next split as soon as one had ended, so the 70 s held almost no steady state.
 The last 10 s had 13,200, 22,400 and 18,000 commits/s on six nodes, against 14,300 to 17,200 on three nodes after 30 s. While a saturated shard is copied, its rate falls by up to a half, and single commits took up to 5.8 s.
+
+Two further series ran three and six nodes side by side, on separate cores, three times each.
+
+| Series | Six nodes, commits/s in the last 10 s | Three nodes without the balancer | Three nodes with it |
+|---|---|---|---|
+| A period of 20 s, for 110 s | 18,500, 28,900 and 9,900 | 15,300, 10,300 and 13,100 | It split in every run, and ended at 4,500 to 9,000 |
+| With peaks of CPU time, and a period of 15 s, for 100 s | 19,500, 22,900 and 14,600 | 12,200, 20,400 and 8,300 | It never split, and ended at 11,300 to 14,600 |
+
+In the first series a node counted as having spare cores if its *lowest* sample was low. One six-node run therefore split onto the same three nodes, and the uniformly overloaded clusters split for nothing.
+The simulation had missed it, because it gives the planner one sample. The one run that finished its split early served 27,400 commits/s over its last 50 s, 2.2 times the three nodes beside it.
+
+The target of 1.7 times is **not shown**: the second series gives 1.6, 1.1 and 1.8, directly after the split. What stands in the way:
+
+- Copying and pruning take 50 to 60 s on a saturated parent, after only 30 s of load, so the runs end as the split does. A run of the benchmark's default 5 minutes, or on separate machines, is the next step.
+- Three nodes alone vary between 8,000 and 20,000 commits/s from one interval to the next, probably with compactions. That was not profiled.
