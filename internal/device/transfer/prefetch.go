@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -135,6 +136,11 @@ func (m *Manager) RemovePrefetch(prefetch *Prefetch) {
 	_ = m.Filesystem.RemoveFile(prefetch.path) // It may be absent, and the next start removes leftovers.
 }
 
+// countOffsets counts a rewritten block once, because its last version replaces the others.
+func (p *Prefetch) countOffsets() int {
+	return len(slices.Compact(slices.Sorted(maps.Values(p.announced))))
+}
+
 // takePrefetch ends and returns the prefetch with the most blocks of file, among those of which file has at least half, or nil.
 func (m *Manager) takePrefetch(file *File) (taken *Prefetch) {
 	m.prefetches.mutex.Lock()
@@ -150,7 +156,7 @@ func (m *Manager) takePrefetch(file *File) (taken *Prefetch) {
 				isShared[ref] = true
 			}
 		}
-		if len(isShared) > mostCount && 2*len(isShared) >= len(candidate.announced) {
+		if len(isShared) > mostCount && 2*len(isShared) >= candidate.countOffsets() {
 			taken, mostCount = candidate, len(isShared)
 		}
 	}
