@@ -6,6 +6,6 @@
 
 **Cause.** With passthrough, which needs root, the old descriptor writes to the backing file without a request. Nothing invalidates the attributes of the new mount, which the kernel keeps for a minute.
 
-**Fix.** When the engine opens a file that this mount has not written, the kernel drops its attributes and pages. Until the old descriptor is closed, the new mount can still lag behind it.
+**Fix.** That of [T260](T260-writer-of-an-earlier-mount.md). An invalidation when the engine opens the file was tried first, and came too late.
 
 **Test.** `TestDriveOfTheService` in `test/drive`, as root.

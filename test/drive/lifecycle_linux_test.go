@@ -2,6 +2,7 @@ package drive
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 var lifecycleScenarios = map[string]scenario{
 	"BadArguments":         testBadArguments,
 	"KilledDriveRecovers":  testKilledDriveRecovers,
+	"InheritedWriters":     testInheritedWriters,
 	"ExternalUnmount":      testExternalUnmount,
 	"RendersExceedTheDisk": testRendersExceedTheDisk,
 	"FullDisk":             testFullDisk,
@@ -79,6 +81,42 @@ func testKilledDriveRecovers(t *testing.T, ana, ben *device) {
 	require.Empty(t, ana.listConflicts())
 	ana.stopDrive()
 	require.Empty(t, listNames(t, ana.mountpoint))
+}
+
+// testInheritedWriters writes through descriptors of a killed drive, which succeeds only with passthrough.
+func testInheritedWriters(t *testing.T, ana, ben *device) {
+	ana.startDrive()
+	ana.writeFile("synced", "old")
+	ana.waitUntilSynced()
+	writers := map[string]*os.File{"synced": ana.openFile("synced", os.O_RDWR)}
+	ana.runShell("mkdir -p day/1")
+	for _, path := range []string{"day/1/appended", "read"} {
+		writers[path] = ana.openFile(path, os.O_RDWR|os.O_CREATE)
+		_, err := writers[path].WriteString("old")
+		require.NoError(t, err)
+	}
+	ana.killDrive()
+	ana.startDrive()
+
+	expected := map[string]string{}
+	for path, writer := range writers {
+		require.Equal(t, "old", ana.readFile(path))
+		expected[path] = "new and longer"
+		if _, err := writer.WriteAt([]byte(expected[path]), 0); err != nil {
+			expected[path] = "old"
+		}
+		_ = writer.Close() // Its filesystem is gone.
+	}
+	ana.runShell("printf ' tail' >> day/1/appended")
+	expected["day/1/appended"] += " tail"
+	for path, content := range expected {
+		info, err := os.Stat(ana.getPath(path))
+		require.NoError(t, err)
+		require.EqualValues(t, len(content), info.Size(), path)
+		require.Equal(t, content, ana.readFile(path), path)
+	}
+	testcluster.WaitUntil(t, "the files are uploaded without a request for the status", func() bool { return maps.Equal(expected, ben.readRemoteFiles()) })
+	require.Empty(t, ana.listConflicts())
 }
 
 func testExternalUnmount(t *testing.T, ana, _ *device) {

@@ -123,7 +123,7 @@ func TestAnotherRevisionIsAnotherNode(t *testing.T) {
 	require.Empty(t, f.tracker.TakeEvents(), "an open without a read is no read")
 
 	require.NoError(t, f.engine.Exchange(stagedPath, "file"))
-	require.Contains(t, f.invalidations.pending, invalidation{nodeID: f.volume.root.id, name: "file"})
+	require.Contains(t, f.invalidations.pending, invalidation{f.volume.root.id, "file"})
 	_, status := f.openFile(id)
 	require.Equal(t, fuse.Status(syscall.ESTALE), status)
 	handleID, _ = f.openFile(f.lookUpNames("file")[0])

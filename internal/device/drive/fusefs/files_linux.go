@@ -94,7 +94,6 @@ func (v *Volume) openNode(request *requestContext, target *node, accessMode int)
 func (v *Volume) addHandleLocked(opened *handle) {
 	v.filesystem.table.addHandle(opened)
 	if v.handleCount.Add(1); opened.isWritable() {
-		opened.node.hasHadWriter.Store(true)
 		v.reportAccess(opened.node, readbase.Opened)
 	}
 }

@@ -13,8 +13,6 @@ import (
 type invalidation struct {
 	nodeID uint64
 	name   string
-	// includesContent also drops the node's cached pages.
-	includesContent bool
 }
 
 // invalidationQueue has its own goroutine, because the kernel holds a notification until the requests
@@ -33,9 +31,7 @@ func newInvalidationQueue() *invalidationQueue {
 }
 
 func (q *invalidationQueue) addNode(target *node) { q.add(invalidation{nodeID: target.id}) }
-func (q *invalidationQueue) addEntry(at location) {
-	q.add(invalidation{nodeID: at.parent.id, name: at.name})
-}
+func (q *invalidationQueue) addEntry(at location) { q.add(invalidation{at.parent.id, at.name}) }
 
 func (q *invalidationQueue) add(added invalidation) {
 	q.mutex.Lock()
@@ -54,8 +50,6 @@ func (q *invalidationQueue) sendInvalidations(ctx context.Context, server *fuse.
 		for next := range pending {
 			if next.name != "" {
 				server.EntryNotify(next.nodeID, next.name)
-			} else if next.includesContent {
-				server.InodeNotify(next.nodeID, 0, 0)
 			} else {
 				server.InodeNotify(next.nodeID, -1, 0)
 			}

@@ -82,6 +82,9 @@ func (f *Filesystem) registerBackingFile(opened *handle) (isRegistered bool) {
 	var errno syscall.Errno
 	if opened.node.io.backingID, errno = f.server.RegisterBackingFd(&fuse.BackingMap{Fd: int32(descriptor)}); errno != 0 {
 		f.lacksPassthrough.Store(true) // The usual causes, a missing privilege and a stacked volume, last.
+	} else if opened.node.volume.createPassthroughMarker() != nil {
+		_ = f.server.UnregisterBackingFd(opened.node.io.backingID) // It fails only once the drive is unmounted.
+		return false
 	}
 	return errno == 0
 }
