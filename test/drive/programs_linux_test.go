@@ -64,7 +64,7 @@ func testRsync(t *testing.T, ana, ben *device) {
 	require.Empty(t, ana.listConflicts())
 }
 
-// The project is five times as large as the cache. TESSERA_TEST_CACHE_MIB=200 gives the test the size of the manual's example.
+// The project is five times as large as the cache. TESSERA_TEST_CACHE_MIB sets another cache size, such as 200.
 func testEditorWithSmallCache(t *testing.T, ana, ben *device) {
 	requirePrograms(t, "ffmpeg")
 	const clipCount, frameSize, stateAllowance = 10, 640 * 360 * 2, 8 << 20
