@@ -3,7 +3,7 @@
 ## Problem
 
 A laptop cannot hold a project. The [first mount](mount.md) had its own copy of sync's rules and was [removed](mount-removal.md) after a test found 14 ways to lose data.
-This one serves a backing directory that the ordinary engine syncs, with stubs for absent content. What remained to decide was how FUSE and the engine share that directory.
+This one serves a backing directory that the ordinary engine syncs, with [stubs](stubs.md) for absent content. What remained to decide was how FUSE and the engine share that directory.
 
 ## Decisions
 
@@ -56,6 +56,9 @@ Both changes were in one build; a frame is one batch and a clip is not batched w
 | The upload reaches its rate: new connections, and the SDK's bound on bytes in transit | About 1.5 s, for 200 MiB | A few round trips |
 | The rest is sent, at 700 to 850 MB/s | About 2.7 s | 96 MiB in flight at 40 ms is 2.5 GB/s, so each batch spends 80 ms in the servers |
 | Hash, fsync and commit after the last block | Under 0.25 s | One round trip |
+
+On a VM whose host withheld nothing, alternating with rclone over MinIO, 2 GiB took 4.13, 4.10 and 4.15 s against 9.2, 8.2 and 8.6 s.
+A sequential read gave 713, 746 and 738 MB/s against 301, 381 and 395, and misses the target of 1,000. Its median read of 1 MiB takes 0.75 ms, or 1.5 s in all; the other 1.3 s are waits for blocks, as in [the read cache](read-cache.md).
 
 A render is limited by its reads: eight threads get a frame in 60 to 110 ms at the median, and in 1 s at the 99th percentile, which is the same ramp. A card falls to 250 MB/s once the copy has ended and only two clips are uploaded at a time.
 
