@@ -95,7 +95,7 @@ func TestRandomOperationsInLazilyListedDirectoriesLoseNoContent(t *testing.T) {
 		}
 		r.listEverything()
 		r.requireRetainedContents(r.decideLostDeletions(true)) // A swap and a deletion during a stop look like a restored backup.
-	})
+	}, 9017) // T213: endless conflict copies of a package that is beneath its own member.
 }
 
 func TestRandomOperationsReachTheListedDirectoriesOfReaders(t *testing.T) {

@@ -123,6 +123,7 @@ func (p *Planner) decideChanges(root *tree.Node, changes packageChanges) Action 
 	switch isConcurrent := changes.isLocal && changes.isRemote; {
 	case slices.ContainsFunc(changes.members, p.isMemberUnsettled):
 		action.Kind = Wait
+	case isConcurrent && isOnlyInverted(root, changes.members):
 	case isConcurrent && (root.Synced != nil || root.Local != nil && root.Remote != nil):
 		if action.Kind = resolveDocument(root.Local == nil, root.Remote == nil, CopyConflict); action.Kind == CopyConflict {
 			if cacheAction, isFound := p.decideCacheChange(changes.members); isFound {
@@ -138,6 +139,22 @@ func (p *Planner) decideChanges(root *tree.Node, changes packageChanges) Action 
 		action.Kind = DownloadPackage
 	}
 	return action
+}
+
+// isOnlyInverted reports whether the package root is locally beneath one of its remote members, and differs only by entries that have left it here
+// or have yet to be installed. That is the state after a conflict copy, which cannot split off such a member, so a further copy would repeat without end.
+func isOnlyInverted(root *tree.Node, members []*tree.Node) (isInverted bool) {
+	if root.Local == nil || root.Remote == nil {
+		return false
+	}
+	for _, member := range members {
+		if member.Local != nil && member != root && !member.IsBeneath(root) {
+			isInverted = isInverted || root.IsBeneath(member)
+		} else if member.Local.DiffersFrom(member.Synced) || member.Synced != nil && member.Remote.DiffersFrom(member.Synced) {
+			return false
+		}
+	}
+	return isInverted
 }
 
 func (p *Planner) isMemberUnsettled(member *tree.Node) bool {
