@@ -9,6 +9,6 @@
 **Fix.** Before the first lookup in a namespace, the drive probes its files for writers. Such a file uses passthrough again, which shares the writer's pages, has no cached attributes, and is scanned each second until it is closed.
 The search runs only if `.tessera/passthrough` exists, so other users, and root after a run without a new file, do not pay for it.
 
-**Not covered.** Within one mount, a passthrough mapping can outlast its descriptor. If it first changes a synced file long after that close, the upload waits for the next full scan, or with an idle engine for the next use of the namespace or `tessera status --wait`.
+**Not covered.** Within one mount, a passthrough mapping can outlast its descriptor, and does not keep the engine running. If it first changes a synced file after the idle timeout, the upload waits for the next use of the namespace or `tessera status --wait`.
 
 **Test.** `TestDrive/InheritedWriters` in `test/drive`, as root.
