@@ -32,6 +32,9 @@ Every random test runs each seed again with drives. These were wrong in the firs
 | A hydrated file became a conflict, in 1 of 500 seeds | It was hashed with other block boundaries, and its revision was gone | The hydration keeps its block list |
 | A damaged stub was served as content while offline | Only the planner replaced it, and nothing is planned offline | It is rewritten after the scan |
 | A stub at an ignored path was the only copy of a deleted file | | It is hydrated first |
+| Deletions were undone after a power loss, in 1 of 500 seeds | The only other file had lost its alias, so all inodes were new, as after a restored backup | On a drive, only an older file shows a restore. Records decide the absences |
+| After a cluster restore, a conflict copy of a package uploaded a purged member again, also without drives | The purge counted as a concurrent change of the package | The purged member is removed before the package is planned |
+| A stub that a crash left unrecorded became a conflict copy, in 1 of 3,300 runs | Its hydration changed the ctime, so it seemed newer than the start | Content that this process has hydrated is still compared with the history |
 
 One wrong guess was found by reading: the log was first compacted at each drop, with an fsync under the lock that every lookup needs. Drops are now appended.
 
@@ -67,10 +70,8 @@ The rest is the commit that blocks planning, because each file needs a step for 
 
 - A restore of the cluster loses the newer content that no device has complete. A drive that has only a stub of it takes the server's version after a minute.
   If it had moved that stub onto another file, and the content is resubmitted later, the content ends as a past revision.
-- If a drive resubmits the directory of a package before the device that has its files, that device gets a conflict copy. The copy includes members that were purged.
 - A record lasts about two seconds after its scan, and across a crash. Outside damage to that same entry in that time counts as the application's change.
 - On a volume whose inode numbers change between mounts, a deletion that precedes the first scan can be undone.
 - The order of use is not stored, so a restart falls back to the time of each file's hydration or last write.
 - An evicted file is read once more, by retention, before it is unlinked.
-- One of about 3,300 runs on new seeds made a needless conflict copy (`-run 'TestRandomOperationsReachASyncedSubdirectory/^stubs' -first-seed 70057 -seeds 1`), and lost nothing.
-  A file was hydrated right after a crash. The likely cause, not confirmed, is that its new ctime hides that it was a download which the crash left unrecorded.
+- `TestRandomServerRestoreAmidFaultsAndOperationsLosesNoContent` does not search `.tessera/rejected`. One seed reported a lost content that its user had rejected, and that was there.

@@ -352,6 +352,11 @@ func TestStubsOfContentThatARestoreHasLostYieldToTheServer(t *testing.T) {
 	require.Equal(t, snapshot{
 		"cut": "r1", "moved": "clip", "stored": "stored", "p.fcpbundle/a": "a1", "p.fcpbundle/b": "b1", "p (conflict ben laptop 2027-01-08).fcpbundle/a": "a2",
 	}, w.requireConvergence())
+	for _, lostPath := range []string{"cut", "new"} {
+		require.True(t, slices.ContainsFunc(ben.engine.BuildReport().Notices, func(notice status.Notice) bool {
+			return notice.Path == lostPath && strings.Contains(notice.Message, "the server no longer has")
+		}), "no notice reports the lost version of %q", lostPath)
+	}
 
 	w.devices = append(w.devices, ana)
 	ana.startClient()

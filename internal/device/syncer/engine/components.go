@@ -195,6 +195,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.restoration = restorecheck.NewDetector(restorecheck.Config{
 		Trees: e.trees, State: e.state, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Session: e.session, Selection: e.selection,
 		Copies: e.copies, Volumes: e.volumes, Predecessors: e.predecessors, Holds: e.holds, Jobs: e.jobs, Filesystem: config.Filesystem, Now: config.Now,
+		Stubs: config.Stubs,
 	})
 	e.renamedFiles = newRenamedFiles()
 	e.conditions = &conditions{

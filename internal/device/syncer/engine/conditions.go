@@ -90,6 +90,8 @@ func (c *conditions) IsRestoredEntry(node *tree.Node) bool {
 
 func (c *conditions) IsResubmitted(node *tree.Node) bool { return c.LostChanges.IsResubmitted(node) }
 
+func (c *conditions) IsPurged(node *tree.Node) bool { return c.LostChanges.IsPurged(node) }
+
 func (c *conditions) FindRenamedFile(location tree.Location) *tree.Node {
 	return c.RenamedFiles.findFile(location)
 }

@@ -50,6 +50,8 @@ type LostChange struct {
 	// IsHeld marks a deletion that needs a user's confirmation. It may have been the second half of a move
 	// to another namespace, whose first half is lost too.
 	IsHeld bool `json:"held,omitempty"`
+	// IsPurged means that the file was purged since, so no conflict copy may upload the Acknowledged version.
+	IsPurged bool `json:"purged,omitempty"`
 	// Mark is the supersession mark that the lost save had, or that it needs in the new history. Without it, the resubmission would replace that revision silently.
 	Mark Mark `json:"mark,omitzero"`
 	// Revert is the only field that is kept while the node is in sync.
@@ -265,7 +267,15 @@ func (t *Tracker) ApplyPurge(fileIDs ...api.FileID) {
 	for id, change := range t.changes.All() {
 		_, isPurged := slices.BinarySearch(fileIDs, change.FileID)
 		if node := t.trees.FindByID(id); isPurged && node != nil && node.Local != nil && node.Remote == nil && t.IsResubmitted(node) {
+			change.IsPurged = true
+			t.changes.SetRecord(id, change)
 			t.trees.SetSynced(node, node.Local)
 		}
 	}
+}
+
+// IsPurged reports whether ApplyPurge has matched node, and neither side has changed it since.
+func (t *Tracker) IsPurged(node *tree.Node) bool {
+	change, _ := t.changes.FindRecord(node.ID)
+	return change.IsPurged && node.Local != nil && node.Remote == nil && !node.Local.DiffersFrom(node.Synced)
 }

@@ -51,6 +51,8 @@ type Holds interface {
 	IsRestoredEntry(node *tree.Node) bool
 	// IsResubmitted reports whether the local change of node repeats a commit that a restored server lacks.
 	IsResubmitted(node *tree.Node) bool
+	// IsPurged reports whether node is the unedited copy of a purged file that a restored server lacks.
+	IsPurged(node *tree.Node) bool
 }
 
 // Saves describes what applications have done.

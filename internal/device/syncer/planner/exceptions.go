@@ -15,6 +15,9 @@ func (p *Planner) applyExceptions(action Action) Action {
 		action.Kind = Wait
 		return action
 	}
+	if removal, isFound := p.findPurgedMemberRemoval(action); isFound {
+		return removal
+	}
 	node := action.Node
 	if renamed := p.findRenamedFile(action); renamed != nil {
 		action.Kind, action.Other = Rebind, renamed
@@ -58,6 +61,18 @@ func (p *Planner) applyExceptions(action Action) Action {
 		}
 	}
 	return action
+}
+
+// findPurgedMemberRemoval returns what precedes action if its package or group has a purged member, which a conflict copy would upload again.
+func (p *Planner) findPurgedMemberRemoval(action Action) (removal Action, isFound bool) {
+	for _, member := range action.Members {
+		if p.conditions.IsPurged(member) {
+			if removal = p.decideNode(member); removal.Kind == DeleteLocal {
+				return removal, true
+			}
+		}
+	}
+	return Action{}, false
 }
 
 // isAllowedBeforeRestoreCheck selects the actions that establish what changed while the client was stopped.

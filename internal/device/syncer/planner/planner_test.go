@@ -31,6 +31,7 @@ func (c fixedConditions) GetUploadHold([]*tree.Node) error       { return c.uplo
 func (c fixedConditions) IsRestoreCheckPending() bool            { return c.isCheckPending }
 func (fixedConditions) MayHaveReturned(*tree.Node) bool          { return false }
 func (c fixedConditions) IsRestoredEntry(*tree.Node) bool        { return c.isRestored }
+func (fixedConditions) IsPurged(*tree.Node) bool                 { return false }
 func (fixedConditions) IsResubmitted(*tree.Node) bool            { return false }
 func (fixedConditions) FindRenamedFile(tree.Location) *tree.Node { return nil }
 func (fixedConditions) HasUncommittedWrite(*tree.Node) bool      { return false }

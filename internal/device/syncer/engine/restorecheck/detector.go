@@ -16,6 +16,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/saves"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/remote"
@@ -45,6 +46,8 @@ type Config struct {
 		StatNode(node *tree.Node) (localfs.Info, error)
 		VerifyDirectory(directory *tree.Node) error
 	}
+	// Stubs is nil unless the directory is an on-demand one.
+	Stubs *stub.Filesystem
 }
 
 // Detector tells the changes made while the client was stopped from a restored backup and from unrecorded downloads.
@@ -136,7 +139,8 @@ func (r *Detector) undoRestore(ctx context.Context, reverted map[*tree.Node]tree
 		return node.Local.HasSameData(node.Synced.Content) || node.Local.ModifiedTime >= node.Synced.ModifiedTime && (node.Kind == localfs.KindFile || !r.hasOldEntry(node))
 	})
 	olderCount := len(reverted) + len(older)
-	if olderCount+r.Holds.CountRemovals() == 0 {
+	// In an on-demand directory, records decide each absence, and a power loss can give a hydrated or evicted file a new identity.
+	if olderCount == 0 && (r.Holds.CountRemovals() == 0 || r.Stubs != nil) {
 		return
 	}
 	if olderCount == 0 || olderCount == 1 && !r.State.AreAllFilesReplaced { // That says nothing about the other entries.
@@ -349,7 +353,7 @@ func (r *Detector) adoptSupersededDownloads(ctx context.Context) error {
 
 // findUnrecordedDownload returns the revision, newer than its base, that a local file from before this run has, or nil.
 func (r *Detector) findUnrecordedDownload(ctx context.Context, node *tree.Node) (found *pastVersion, _ error) {
-	if !r.predatesTracking(node) {
+	if !r.predatesTracking(node) && r.Stubs.FindHydratedList(node.Local.ID) == nil { // A hydration changes the ctime, but not the version.
 		return found, nil
 	}
 	for version, err := range r.listPastVersions(ctx, node) {
