@@ -50,7 +50,7 @@ func (w *fixtureWriter) connectToGroups() (*route.Router, *shard.Client) {
 	version, err := w.Admin.GetClusterVersion(w.t.Context())
 	require.NoError(w.t, err)
 	return router, shard.NewClient(pool, router, func() shard.Cluster {
-		return shard.Cluster{ShardCount: shardCount, HistoryID: home.HistoryID, Version: version}
+		return shard.Cluster{ShardCount: shardCount, Splits: w.splits, HistoryID: home.HistoryID, Version: version}
 	})
 }
 
@@ -91,7 +91,7 @@ func verifyShardAges(t *testing.T, cluster *testcluster.Cluster) {
 	agesByGroup := map[uint32]uint64{}
 	require.NoError(t, cluster.Admin.DownloadBackup(t.Context(), func(file io.Reader) error {
 		_, err := backup.ReadFile(file, func(chunk *backup.Chunk) error {
-			if len(chunk.Keys) > 0 && string(chunk.Keys[0]) == "A" {
+			if chunk.Group <= shardCount && len(chunk.Keys) > 0 && string(chunk.Keys[0]) == "A" {
 				var state journalpb.ShardState
 				require.NoError(t, state.UnmarshalVT(chunk.Values[0]))
 				agesByGroup[chunk.Group] = state.Age

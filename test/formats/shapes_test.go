@@ -273,6 +273,7 @@ func (s shapeSet) addBackup(t *testing.T, path string) *clustermap.Map {
 	require.NoError(t, err)
 	clusterMap, err := statemachine.ReadStoredMap(controlState)
 	require.NoError(t, err)
+	s.addIf(len(clusterMap.Splits) > 0, "split shard")
 	for _, member := range clusterMap.Nodes {
 		s.addIf(member.IsDraining, "draining node")
 	}

@@ -93,6 +93,11 @@ func (w *workload) writeCommandsOfVersion2() {
 	} {
 		require.NoError(t, router.Call(ctx, control.GroupID, methodExecuteControlCommand, command, nil))
 	}
+	// The commands bypassed the gateway, so it may not have the new device yet.
+	testcluster.WaitUntil(t, "the gateway accepts the token of the linked device", func() bool {
+		response, _ := newExchange(token, http.MethodGet, "/v1/me", nil).sendRequest(t, w.httpClient, w.Gateways[0])
+		return response["status"] == http.StatusOK
+	})
 	w.recordQueries(token, http.StatusOK, "/v1/me")
 	runCLI(t, w.Cluster, "fsck")
 }

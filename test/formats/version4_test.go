@@ -21,15 +21,17 @@ var shapesOfVersion4 = slices.Concat(
 	prefixWords("ShardState.", "is_migrated history_count"),
 	prefixWords("file ", "identity+4+* gateways.json map-floor.json"),
 	[]string{"Head.history_number", "change of file: resolve", "unapplied operation with a mark", "unapplied shard command: raise_account_version"},
-	[]string{"unapplied control command: copied_grants", "revocations of a storage node", "trash log", "record with a piece table"},
+	[]string{"unapplied control command: copied_grants", "revocations of a storage node", "trash log", "record with a piece table", "split shard"},
 )
 
-// finalizeUpgrade first saves a name that the migration to version 4 indexes.
-func (w *fixtureWriter) finalizeUpgrade() {
+// finalizeUpgrade first saves a name that the migration to version 4 indexes, and returns the namespace of that name.
+func (w *fixtureWriter) finalizeUpgrade() api.NamespaceID {
 	earlier := workload{fixtureWriter: w, owner: testcluster.Device{Client: w.Admin}, namespace: w.CreateNamespace(w.Admin, "before the finalization")}
 	earlier.writeCommandsOfVersion3()
+	earlier.writeRevisions()
 	_, err := w.Admin.FinalizeUpgrade(w.t.Context())
 	require.NoError(w.t, err)
+	return earlier.namespace
 }
 
 // writeCommandsOfVersion4 performs the changes that version 3 lacks.

@@ -28,6 +28,7 @@ import (
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 	"github.com/tessera-drive/tessera/internal/transport/pki"
@@ -48,6 +49,7 @@ type fixtureWriter struct {
 	t          *testing.T
 	httpClient *http.Client
 	lastSeed   int
+	splits     []routing.Split
 }
 
 func TestWriteFixture(t *testing.T) {
@@ -66,7 +68,8 @@ func TestWriteFixture(t *testing.T) {
 		"sharing.max_link_lifetime": lifetime.String(), "web.session_lifetime": lifetime.String(),
 	})
 	writer := &fixtureWriter{Cluster: cluster, t: t, httpClient: newHTTPClient(t, cluster)}
-	writer.finalizeUpgrade()
+	splitNamespace := writer.finalizeUpgrade()
+	writer.splitShard(splitNamespace)
 	writer.writeBootstrapPlan()
 	writer.writeSyncedDirectory()
 
@@ -89,6 +92,7 @@ func TestWriteFixture(t *testing.T) {
 	logged.recordAnswers()
 
 	writer.recordNamespace(cluster.AdminToken, homeNamespace)
+	writer.recordNamespace(cluster.AdminToken, splitNamespace)
 	auditPage, err := cluster.Admin.ReadAudit(t.Context(), 0, 0)
 	require.NoError(t, err)
 	// Omitting the last event keeps has_more constant when the log grows.
@@ -143,7 +147,8 @@ func (w *fixtureWriter) writeSyncedDirectory() {
 	require.Contains(t, w.RunCLI(w.AdminToken, "sync", "admin", root, "--once").Stderr, "conflict copies made: 1")
 	require.NoError(t, os.Remove(findPaths(t, root, "lost *")[0]))
 	home.writeVacatedPaths(root)
-	home.writeFile("job/cut.mov", first.Revision, 4*blockSize)
+	// The client stores a remote block list only if the journal entry includes it.
+	home.writeFile("job/cut.mov", first.Revision, api.MaxInlineStateBlocks*blockSize)
 	runCLI(t, w.Cluster, "sync", "admin", root, "--once")
 
 	gatewayURL, err := url.Parse(w.Gateways[0])
@@ -170,6 +175,15 @@ func (w *fixtureWriter) writeSyncedDirectory() {
 	require.Equal(t, -1, testcluster.RunCommand(t, command).ExitCode)
 	// This is the name that package staging gives to a file that it has displaced.
 	require.NoError(t, os.WriteFile(filepath.Join(root, ".tessera", "staging", "swap-1-2-notes.txt"), []byte("displaced"), 0o644))
+}
+
+// splitShard moves namespace to a new shard, and reads the new routes from a backup. It must precede the restore,
+// because the creation of a group flushes the state of its voters, which leaves metadata-2 no earlier unapplied entry.
+func (w *fixtureWriter) splitShard(namespace api.NamespaceID) {
+	path := filepath.Join(w.t.TempDir(), backupName)
+	runCLI(w.t, w.Cluster, "cluster", "split", namespace.String())
+	runCLI(w.t, w.Cluster, "cluster", "backup", path)
+	w.splits = shapeSet{}.addBackup(w.t, path).Splits
 }
 
 // restartNodes makes metadata-0 flush its state and metadata-1 receive snapshots under new
