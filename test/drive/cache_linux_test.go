@@ -69,7 +69,13 @@ func testLargeStubIsMovedOntoAFile(t *testing.T, ana, ben *device) {
 	require.NoError(t, err)
 	ben.saveRemoteFile("cut", "cut")
 	ana.startDrive()
-	ana.runShell("mv take cut && touch cut")
+	ana.runShell("mv take cut")
+	testcluster.WaitUntil(t, "the engine has dropped the record of the move", func() bool {
+		ana.getStatus()
+		records, err := os.Stat(ana.getBackingPath(".tessera/stubs/records"))
+		return err == nil && records.Size() == 0
+	})
+	ana.runShell("touch cut")
 	ana.waitUntilSynced()
 	ana.requireRemoteFiles(map[string]string{"cut": take})
 	report := ana.getStatus()

@@ -103,7 +103,8 @@ func (v *Volume) closeHandle(opened *handle) {
 	v.pathLock.RLock()
 	v.filesystem.table.removeHandle(opened)
 	v.pathLock.RUnlock()
-	if _ = unix.Close(opened.descriptor); opened.isWritable() {
+	// Nothing was written through a stub. The event would discard its content ID, which tells the engine that a touched stub is unchanged.
+	if _ = unix.Close(opened.descriptor); opened.isWritable() && !opened.isStub.Load() {
 		v.reportAccess(opened.node, readbase.Released)
 	}
 	if v.handleCount.Add(-1); opened.reader != nil {
