@@ -12,7 +12,6 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
@@ -70,13 +69,7 @@ func testLargeStubIsMovedOntoAFile(t *testing.T, ana, ben *device) {
 	require.NoError(t, err)
 	ben.saveRemoteFile("cut", "cut")
 	ana.startDrive()
-	ana.runShell("mv take cut")
-	testcluster.WaitUntil(t, "the engine has dropped the record of the move, or committed it", func() bool {
-		isSynced := ana.getStatus().State == status.Synced // The renewed stub then has a record that stays.
-		records, err := os.Stat(ana.getBackingPath(".tessera/stubs/records"))
-		return isSynced || err == nil && records.Size() == 0
-	})
-	ana.runShell("touch cut")
+	ana.runShell("mv take cut && touch cut")
 	ana.waitUntilSynced()
 	ana.requireRemoteFiles(map[string]string{"cut": take})
 	report := ana.getStatus()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -151,4 +152,17 @@ func TestEngineAvoidsAMovedDirectoryUntilItsNextScan(t *testing.T) {
 	f.tracker.BeginScan()()
 	require.Subset(t, requestedPaths, []string{"a", "b"})
 	require.NoError(t, f.engine.Rename(stagedPath, "a/new"))
+}
+
+func TestUnwrittenStubIsNotReportedAsReleased(t *testing.T) {
+	f := newFixture(t, "complete")
+	store := f.volume.store.(listedStore)
+	require.NoError(t, os.WriteFile(filepath.Join(store.directory, "stub"), store.stubs.EncodeStub(localfs.Placeholder{Size: 1000}), 0o644))
+	for name, isExpected := range map[string]bool{"complete": true, "stub": false} {
+		var out fuse.OpenOut
+		require.Equal(t, fuse.OK, f.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{NodeId: f.lookUpNames(name)[0]}, Flags: unix.O_WRONLY}, &out))
+		f.Release(nil, &fuse.ReleaseIn{Fh: out.Fh})
+		released := readbase.Event{Kind: readbase.Released, DirectoryIdentity: f.volume.root.watchKey.Load(), Name: name}
+		require.Equal(t, isExpected, slices.Contains(f.tracker.TakeEvents(), released), name)
+	}
 }
