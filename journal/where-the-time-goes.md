@@ -136,6 +136,9 @@ The run with sites acknowledged 17,596 of 17,999 saves a second, and failed 4,36
 **It broke P7 2,327 times, with deliveries of up to 6.8 s.** All were on the two load machines that had 62 and 74% steal in the first 15 s, when the first of them occurred. Those machines' round trips reached 0.8 s, so the run does not show whether the servers were at fault.
 The two splits ended 19,725 subscriptions, far more than the devices of the moved namespaces. That is not explained.
 
+On one quiet machine, three alternating runs of `peak --duration 13s` had a p99 of 59, 57 and 58 ms on cba7bf8f, against 89, 64 and 62 ms on 37af2ca3. The CPU time per save was 1.71, 1.64 and 1.66 ms, against 1.90, 1.71 and 1.67.
+The host withheld some time in the first run of 37af2ca3. No request failed.
+
 ## What stands in the way
 
 - **The p99 follows the slowest hosts.** A partition has five nodes and a write needs three. With a fifth of the machines starved, about 6% of partitions have no three fast ones. On the quieter hosts the median was within 2.4 times its limit.
