@@ -104,3 +104,9 @@ The receiver could read while the sender does, if the sender announced the close
 
 A byte is hashed with SHA-256 three times: by the sender, by the gateway that receives it, and by the receiver. Each of these is a check that no other can replace.
 In a loaded profile of `put`, SHA-256 has 29% of the time, the read 19%, sending 16%, copies 12% and encryption 9%. The read costs four times its floor there.
+
+## The priority of streamed sections
+
+Sections were first scheduled like a transfer of 1 GiB, so that saves would overtake them. But a save that a scan finds half written is streamed too, and its upload waits for those sections.
+In S25, a project of 20 MiB behind 20 frames at 10 MB/s then arrived after 4.9 to 8.0 s in seven concurrent runs, and once after 21.9 s. Without streaming it took 2.5 s in three.
+Sections now have the priority of their file's current size, which gave 4.2 to 6.1 s in seven runs. The rest is probably frames that are streamed, because they do not get the lower priority of their sequence.

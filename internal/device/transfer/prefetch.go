@@ -14,6 +14,9 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
 
+// A prefetch may never be committed. It is scheduled like a transfer of speculativeSize bytes, so that downloads overtake it.
+const speculativeSize = 1 << 30
+
 // Prefetch is a temporary file with the announced blocks of another device's upload, at their announced offsets.
 // The first download that needs most of its blocks takes it, whatever that file's name is, and reads each block again to verify it.
 type Prefetch struct {

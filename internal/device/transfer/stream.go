@@ -22,8 +22,6 @@ const (
 	parallelSectionCount = 24
 	// A section of a preallocated file counts as written once its last tailSize bytes, or those of one of the next maxProbeCount sections, are not all zero.
 	tailSize, maxProbeCount = 4 << 10, 64
-	// Bytes that may never be committed are scheduled like a transfer of at least speculativeSize bytes, so that saves overtake them.
-	speculativeSize = 1 << 30
 )
 
 // Stream is the upload of one file from its first written blocks until its commit. Each section of the file is sent at most
@@ -138,7 +136,8 @@ func (m *Manager) SendSections(ctx context.Context, stream *Stream, path string)
 		}
 		group.Go(func() error {
 			defer func() { <-slots }()
-			return m.sendSection(flow.WithTransferSize(ctx, max(info.Size, speculativeSize)), stream, source, index)
+			// The file's own upload waits for these requests, so a lower priority would queue that save behind larger transfers.
+			return m.sendSection(flow.WithTransferSize(ctx, info.Size), stream, source, index)
 		})
 	}
 }
