@@ -32,9 +32,12 @@ type overloadedGateway struct {
 }
 
 func startOverloadedGateway(t *testing.T) *overloadedGateway {
+	return startGatewayWithController(t, startController(t, func(admission.Resource) time.Duration { return time.Hour }))
+}
+
+func startGatewayWithController(t *testing.T, controller *admission.Controller) *overloadedGateway {
 	g, busyRequest := new(overloadedGateway), admission.Request{IsCommit: true, Namespace: busyNamespace}
 	g.isOverloaded.Store(true)
-	controller := startController(t, func(admission.Resource) time.Duration { return time.Hour })
 	credit, err := controller.Reserve(t.Context(), busyRequest, admission.PriorityRetry)
 	require.NoError(t, err)
 	g.heldCredit = credit.Repeat(100)
@@ -132,7 +135,8 @@ func TestDeferredRequestIsRepeatedWhenItsChannelCloses(t *testing.T) {
 
 func TestNewChannelWaitsForAGrantDuringAStorm(t *testing.T) {
 	t.Parallel()
-	g := startOverloadedGateway(t)
+	// A new channel needs only CPU credit, of which a running controller guarantees some however much is held.
+	g := startGatewayWithController(t, admission.NewController(admission.Config{}))
 	g.isInStorm.Store(true)
 	var commits errgroup.Group
 	startCommits(t, &commits, g.newClient(t, time.Minute), 1)
