@@ -33,10 +33,13 @@ A fresh inode has no cached pages, so its first read is a request. The drive the
 | Passthrough | 0.38 to 0.47 s | 0.24 to 0.33 s | 0.13 to 0.15 s | 0.03 to 0.05 s |
 | The limit: the backing volume itself | 0.38 to 0.72 s | 0.20 to 0.24 s | 0.12 s | |
 
-A file that starts empty uses passthrough, which needs `CAP_SYS_ADMIN`. Without that, a write-only one is written directly. Editors are not root, so small writes cost them a request each, about 100 µs on that machine.
+A write-only file that starts empty is written directly. Small writes cost a request each, about 100 µs on that machine.
 The kernel's writeback cache would batch those. It was not built: a write that has returned would no longer survive a crash of the drive, and the kernel would own the mtime.
 
-Reads of existing files do not use passthrough, because the drive would not see them.
+**Passthrough was built, and then removed** by the commit "Remove FUSE passthrough from the drive". It needs `CAP_SYS_ADMIN`, so it served only root, and editors are not root.
+It also broke the rule that every write is a request. A writer outlived its mount, which [destroyed data once](bugs/T260-writer-of-an-earlier-mount.md), and a mapping could write without waking the engine.
+It needed a poll of each writer, a marker file, and a search of the namespace for writers after a restart. Root's tests and measurements now take the path that users take.
+The figures of the next section were measured with passthrough.
 
 ### Until the server has acknowledged
 

@@ -12,3 +12,5 @@ The search runs only if `.tessera/passthrough` exists, so other users, and root 
 **Not covered.** Within one mount, a passthrough mapping can outlast its descriptor, and does not keep the engine running. If it first changes a synced file after the idle timeout, the upload waits for the next use of the namespace or `tessera status --wait`.
 
 **Test.** `TestDrive/InheritedWriters` in `test/drive`, as root.
+
+**Later.** Passthrough was [removed](../drive.md#writes), and this fix with it. A write through an earlier mount now always fails, which closes the case above too.

@@ -244,7 +244,6 @@ func testMappings(t *testing.T, ana, ben *device) {
 	ben.requireRemoteFiles(map[string]string{"read": original, "written": original[:5000] + "MAPPED" + original[5006:]})
 }
 
-// testNewFileOutlivesItsDescriptor uses passthrough where the drive can.
 func testNewFileOutlivesItsDescriptor(t *testing.T, ana, ben *device) {
 	const size = 8192
 	ana.startDrive()

@@ -83,7 +83,7 @@ func testKilledDriveRecovers(t *testing.T, ana, ben *device) {
 	require.Empty(t, listNames(t, ana.mountpoint))
 }
 
-// testInheritedWriters writes through descriptors of a killed drive, which succeeds only with passthrough.
+// testInheritedWriters requires that a descriptor of a killed drive cannot change a file behind the next drive.
 func testInheritedWriters(t *testing.T, ana, ben *device) {
 	ana.startDrive()
 	ana.writeFile("synced", "old")
@@ -101,10 +101,9 @@ func testInheritedWriters(t *testing.T, ana, ben *device) {
 	expected := map[string]string{}
 	for path, writer := range writers {
 		require.Equal(t, "old", ana.readFile(path))
-		expected[path] = "new and longer"
-		if _, err := writer.WriteAt([]byte(expected[path]), 0); err != nil {
-			expected[path] = "old"
-		}
+		expected[path] = "old"
+		_, err := writer.WriteAt([]byte("new and longer"), 0)
+		require.ErrorIs(t, err, unix.ENOTCONN)
 		_ = writer.Close() // Its filesystem is gone.
 	}
 	ana.runShell("printf ' tail' >> day/1/appended")

@@ -97,10 +97,11 @@ func TestDriveOfTheService(t *testing.T) {
 		require.Equal(t, expected, string(content))
 	}
 	requireLocalRender("3")
-	lateByteCount, _ := writer.WriteString("late") // It succeeds only with passthrough.
-	_, _ = syscall.Close(reader), writer.Close()   // Their filesystem is gone.
-	requireRemoteFile("render", "3late"[:1+lateByteCount])
-	requireLocalRender("3late"[:1+lateByteCount])
+	_, err = writer.WriteString("late")
+	require.ErrorIs(t, err, syscall.ENOTCONN)
+	_, _ = syscall.Close(reader), writer.Close() // Their filesystem is gone.
+	requireRemoteFile("render", "3")
+	requireLocalRender("3")
 
 	require.NoError(t, os.Rename(filepath.Join(home, "disk"), filepath.Join(home, "unmounted")))
 	require.Error(t, os.WriteFile(filepath.Join(mountpoint, "joined", "hidden"), []byte("4"), 0o644))

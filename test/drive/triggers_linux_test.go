@@ -168,7 +168,6 @@ func testStopWithOpenFiles(t *testing.T, ana, ben *device) {
 	copy(mapping, "dirty page")
 	ana.stopDrive()
 	require.Empty(t, listNames(t, ana.mountpoint))
-	_ = created.Close() // With passthrough it would keep the file open, and its upload waiting.
 
 	ana.startDrive()
 	ana.waitUntilSynced()

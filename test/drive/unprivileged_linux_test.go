@@ -37,7 +37,7 @@ func (d *device) dropPrivileges() {
 	}
 }
 
-// testUnprivilegedUser covers what root hides: permissions, and writes without passthrough.
+// testUnprivilegedUser covers the permission checks that root bypasses.
 func testUnprivilegedUser(t *testing.T, ana, ben *device) {
 	for _, name := range []string{"locked", "protected", "truncated", "unreadable"} {
 		ben.saveRemoteFile(name, name)

@@ -49,7 +49,7 @@ func (f *Filesystem) fillAttributes(out *fuse.Attr, target *node, info localfs.I
 func (f *Filesystem) fillEntry(out *fuse.EntryOut, target *node, info localfs.Info) {
 	out.NodeId = target.id
 	out.SetEntryTimeout(cacheTimeout)
-	out.SetAttrTimeout(target.getAttributeTimeout())
+	out.SetAttrTimeout(cacheTimeout)
 	f.fillAttributes(&out.Attr, target, info)
 }
 
@@ -83,7 +83,7 @@ func (f *Filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 
 func (f *Filesystem) getAttributes(target *node, out *fuse.AttrOut) error {
 	info, err := f.statNode(target)
-	out.SetTimeout(target.getAttributeTimeout())
+	out.SetTimeout(cacheTimeout)
 	f.fillAttributes(&out.Attr, target, info)
 	return err
 }

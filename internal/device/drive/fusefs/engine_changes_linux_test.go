@@ -57,7 +57,6 @@ func newFixture(t *testing.T, filePaths ...string) *fixture {
 	t.Cleanup(func() { _, _ = store.stubs.Close(), root.Close() })
 	f := &fixture{Filesystem: New(nil, nil, store.directory, slog.Default()), t: t}
 	f.ctx, f.volume = t.Context(), f.AddVolume(store)
-	f.lacksPassthrough.Store(true)
 	f.tracker = f.volume.StartTracker(func(string, bool) {})
 	f.engine = f.tracker.WrapFilesystem(store.stubs)
 	return f

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -27,8 +26,6 @@ type handle struct {
 	placeholder *localfs.Placeholder
 	reader      *readcache.Reader
 	isStub      atomic.Bool
-	// pollTimer is set for a writer in passthroughMode. ioState.mutex guards it.
-	pollTimer *time.Timer
 	// releases keep the engine running.
 	releases []func()
 	// isReadReported means that the engine has an event for the reads of this handle.

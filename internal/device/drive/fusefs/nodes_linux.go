@@ -25,8 +25,6 @@ type node struct {
 	// mayBeCached means that the kernel may have pages of the file, and can serve a read without a request.
 	mayBeCached atomic.Bool
 	io          ioState
-	// hasInheritedWriter means that the file was open for writing through an earlier mount when this one first used its volume.
-	hasInheritedWriter atomic.Bool
 	// hydrationMutex allows one download of the file at a time.
 	hydrationMutex sync.Mutex
 	// hasUnsyncedHydration means that a power loss could bring the stub back.

@@ -49,9 +49,8 @@ type Filesystem struct {
 	// canMapDirectFiles means that the kernel, from Linux 6.6 on, maps files that bypass its page cache.
 	canMapDirectFiles bool
 	// isDetached is set when Serve unmounts, after it has written the dirty pages.
-	isDetached       atomic.Bool
-	lacksPassthrough atomic.Bool
-	server           *fuse.Server
+	isDetached atomic.Bool
+	server     *fuse.Server
 
 	lastDirectoryHandleID atomic.Uint64
 	directoryHandles      sync.Map
@@ -79,7 +78,6 @@ func (f *Filesystem) Serve(ctx context.Context, mountpoint string, onMounted fun
 		return fmt.Errorf("mount %s, which needs /dev/fuse and the package fuse3: %w", mountpoint, err)
 	}
 	f.server = server
-	f.lacksPassthrough.Store(server.KernelSettings().Flags64()&fuse.CAP_PASSTHROUGH == 0)
 	f.canMapDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	servingContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {

@@ -46,8 +46,6 @@ type Volume struct {
 	// tracker belongs to the running engine, and is nil if there is none.
 	tracker     atomic.Pointer[Tracker]
 	handleCount atomic.Int64
-	// hasPassthroughMarker means that this mount has created or kept passthroughMarkerPath.
-	hasPassthroughMarker atomic.Bool
 
 	openMutex sync.Mutex
 	isOpen    atomic.Bool
@@ -89,9 +87,6 @@ func (v *Volume) activate(request *requestContext) error {
 	v.filesystem.table.setIdentity(v.root, info.Identity)
 	v.stubs = stubs
 	v.descriptor, err = unix.Open(v.store.GetDirectory(), unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-	if err == nil {
-		v.adoptInheritedWriters()
-	}
 	v.isOpen.Store(err == nil)
 	return err
 }
