@@ -119,6 +119,7 @@ func (p *page) locateControl(label string) (click func(clickCount int64)) {
 
 func (f fixture) testFailedUploads(t *testing.T) {
 	p := f.openProject(t, "Outage")
+	p.skipRetryDelays()
 	p.blockURLs("https://127.0.0.1:*/*C0038.MP4", "https://127.0.0.1:*/*C0039.MP4")
 	p.pickFiles(p.writeLocalFiles(40)...)
 	p.waitForText("38 saved")

@@ -70,29 +70,65 @@ func (f fixture) testDirectoryUploads(t *testing.T) {
 
 func (f fixture) testInterruptedUpload(t *testing.T) {
 	p := f.openProject(t, "Outage")
-	// Once the first block is stored, one request stalls and 20 fail, which is more than a commit is attempted.
-	// The page's delays are skipped, and the stall timeout expires for the stalled request only.
+	// Once the first block is stored, the request of the second one stalls until the page calls expireStallTimer().
+	p.skipRetryDelays()
 	evaluateScript[bool](p.page, `{
 		const {send} = XMLHttpRequest.prototype, startTimer = setTimeout;
-		let expireLastTimer, requestCount = 0, firstResponse;
-		window.sentCount = 0;
+		let expireLastTimer, requestCount = 0;
+		window.storedCount = 0;
 		window.setTimeout = (callback, delay, ...parameters) => {
 			if (delay === 60000) expireLastTimer = callback;
-			return startTimer(callback, delay >= 1000 && delay < 2000 ? 0 : delay, ...parameters);
+			return startTimer(callback, delay, ...parameters);
 		};
 		XMLHttpRequest.prototype.send = function(body) {
-			const expireTimer = expireLastTimer;
-			firstResponse ??= new Promise((resolve) => this.addEventListener('load', resolve));
-			if (++requestCount === 1 || requestCount > 22) return sentCount++, send.call(this, body);
+			const {onload} = this;
+			this.onload = () => { if (this.response.tokens) storedCount++; onload(); };
+			if (++requestCount !== 2) return send.call(this, body);
 			this.abort = () => this.onabort();
-			firstResponse.then(requestCount === 2 ? expireTimer : () => this.onerror());
+			window.expireStallTimer = expireLastTimer;
 		};
 	} true`)
 	content := string(testcluster.GenerateContent(1, 5<<20))
 	p.dropFile("take.mov", content)
+	p.waitUntil("storedCount === 1 && expireStallTimer")
+	p.blockURLs("https://127.0.0.1:*/*")
+	evaluateScript[bool](p.page, "expireStallTimer(), true")
+	p.waitForText("Waiting for the network")
+	// Two of these start during the outage, and the others stay in the queue.
+	p.pickFiles(p.writeLocalFiles(5)...)
+	p.waitUntil("document.body.innerText.match(/Waiting for the network/g).length === 3")
+	p.waitForText("3 uploading · 3 waiting")
+	p.checkLayout("outage")
+	p.blockURLs()
+	p.waitForText("6 saved")
+	require.True(t, content == p.readRemoteFile("take.mov"), "the uploaded content differs")
+	require.Equal(t, 2, evaluateScript[int](p.page, "storedCount"))
+}
+
+// The network is cut when all blocks are stored, before their list is staged in pages.
+func TestUploadKeepsItsBlocksAcrossALateOutage(t *testing.T) {
+	p := startFixture(t, localcluster.Options{Settings: map[string]string{"block.size": "1024"}}).openProject(t, "Late outage")
+	p.waitForText("Live")
+	p.skipRetryDelays()
+	p.holdResponses()
+	content := string(testcluster.GenerateContent(2, 1<<20+1500))
+	p.dropFile("take.mov", content)
+	p.waitUntil("responseCount === 2")
+	p.blockURLs("https://127.0.0.1:*/*")
+	evaluateScript[bool](p.page, "releaseResponses()")
+	p.waitForText("Waiting for the network")
+	p.blockURLs()
 	p.waitForText("1 saved")
 	require.True(t, content == p.readRemoteFile("take.mov"), "the uploaded content differs")
-	require.Equal(t, 2, evaluateScript[int](p.page, "sentCount"))
+	require.Equal(t, 2, evaluateScript[int](p.page, "responseCount"), "stored blocks were sent again")
+}
+
+// skipRetryDelays shortens the page's delays between the attempts of a request.
+func (p *page) skipRetryDelays() {
+	evaluateScript[bool](p, `{
+		const startTimer = setTimeout;
+		window.setTimeout = (callback, delay, ...parameters) => startTimer(callback, delay >= 1000 && delay < 2000 ? 50 : delay, ...parameters);
+	} true`)
 }
 
 func (f fixture) testCancelAll(t *testing.T) {

@@ -79,6 +79,7 @@ func (f fixture) testChangeDuringUpload(t *testing.T) {
 
 func (f fixture) testUnansweredCommit(t *testing.T) {
 	p := f.openProject(t, "Lost response")
+	p.skipRetryDelays()
 	p.holdResponses()
 	p.dropFile("final.txt", "content")
 	p.waitUntil("responseCount > 0")

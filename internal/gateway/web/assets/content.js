@@ -2,10 +2,10 @@
 // Reads and uploads one whole version of a local file, before anything is committed. A browser
 // does not notice a change to a file that it streams, and some notice none, so each byte is read twice.
 
-/** @import {BlockClaim, Content, FileInfo, Upload} from './types.js' */
+/** @import {BlockClaim, BlockList, Content, FileInfo, Transfer, Upload} from './types.js' */
 
-import {formatNamespaceURL, readNamespace, sendRequest} from './api.js';
-import {sendAcrossOutage, sendWithStallTimeout} from './transfers.js';
+import {Problem, formatNamespaceURL, readNamespace, sendRequest, sendWithRetries} from './api.js';
+import {sendWithStallTimeout} from './transfers.js';
 
 const MAX_SINGLE_REQUEST_BYTES = 1 << 20;
 const BATCH_BYTES = 4 << 20;
@@ -27,7 +27,9 @@ async function runInSlot(send) {
   });
 }
 
-const createChangeError = () => new Error('The file has changed or cannot be read, so nothing was saved. Select it again when it is complete.');
+class FileChangeError extends Error {}
+
+const createChangeError = () => new FileChangeError('The file has changed or cannot be read, so nothing was saved. Select it again when it is complete.');
 
 /** @param {Blob} blob */
 const readBytes = (blob) => blob.arrayBuffer().catch(() => Promise.reject(createChangeError()));
@@ -84,7 +86,7 @@ function concatenateBytes(parts) {
 /**
  * Calls processBatch with each part of the file, a few at a time, and returns the results in order. The first error aborts the others.
  * @template Result
- * @param {Upload} upload
+ * @param {Transfer} transfer
  * @param {number} batchSize
  * @param {(batch: Blob, index: number, signal: AbortSignal) => Promise<Result>} processBatch
  */
@@ -105,46 +107,63 @@ async function mapBatches({content, signal: uploadSignal}, batchSize, processBat
 }
 
 /**
- * @param {Upload} upload
+ * @param {Transfer} transfer
  * @param {BlockClaim[]} blocks
  */
-async function stagePages({namespace, signal}, blocks) {
+async function stagePages({formatURL, headers, signal}, blocks) {
   const pages = [];
   for (let start = 0; start < blocks.length; start += PAGE_LENGTH) {
     signal.throwIfAborted();
-    pages.push((await sendRequest('POST', formatNamespaceURL(namespace, 'pages'), {blocks: blocks.slice(start, start + PAGE_LENGTH)})).page);
+    pages.push((await sendRequest('POST', formatURL('pages'), {blocks: blocks.slice(start, start + PAGE_LENGTH)}, headers)).page);
   }
   return pages;
 }
 
 /**
- * @param {Upload} upload
- * @returns {Promise<Content>}
+ * @param {Transfer} transfer
+ * @returns {Promise<BlockList>}
  */
-async function uploadBlocks(upload) {
-  const blockSize = upload.identity.chunking.block_size;
+async function sendBatches(transfer) {
+  const {blockSize} = transfer;
   const batchSize = blockSize * Math.min(PAGE_LENGTH, Math.ceil(BATCH_BYTES / blockSize));
-  const url = formatNamespaceURL(upload.namespace, 'blocks');
+  const url = transfer.formatURL('blocks');
   let totalSentBytes = 0;
-  const batches = upload.uploadedBatches ??= [];
-  await mapBatches(upload, batchSize, async (batch, batchIndex, signal) => {
-    if (batches[batchIndex]) return upload.onProgress(totalSentBytes += batch.size);
+  const batches = transfer.uploadedBatches ??= [];
+  await mapBatches(transfer, batchSize, async (batch, batchIndex, signal) => {
+    if (batches[batchIndex]) return transfer.onProgress(totalSentBytes += batch.size);
     const blocks = await readBlocks(batch, blockSize);
     const body = concatenateBytes(blocks.flatMap(encodeFrame));
     let sentBytes = 0;
     const onProgress = (/** @type {number} */ byteCount) => {
-      upload.onProgress(totalSentBytes += byteCount - sentBytes);
+      transfer.onProgress(totalSentBytes += byteCount - sentBytes);
       sentBytes = byteCount;
     };
-    const {tokens} = await sendAcrossOutage((/** @type {object} */ headers) =>
-      runInSlot(() => sendWithStallTimeout('POST', url, body, {...headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal)));
+    const {tokens} = await sendWithRetries((/** @type {object} */ headers) =>
+      runInSlot(() => sendWithStallTimeout('POST', url, body, {...headers, ...transfer.headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal)));
     batches[batchIndex] = blocks.map(({data, hash}, index) => ({hash, size: data.length, token: tokens[index]}));
   });
-  delete upload.uploadedBatches; // After a later failure, the blocks may be gone or the file changed.
   const claims = batches.flat();
-  const list = claims.length > PAGE_LENGTH ? {pages: await stagePages(upload, claims)} : {blocks: claims};
-  await mapBatches(upload, batchSize, (batch, index) => verifyBlocks(batch, blockSize, batches[index]));
+  const list = claims.length > PAGE_LENGTH ? {pages: await stagePages(transfer, claims)} : {blocks: claims};
+  await mapBatches(transfer, batchSize, (batch, index) => verifyBlocks(batch, blockSize, batches[index]));
   return list;
+}
+
+/**
+ * Uploads the blocks of transfer.content and returns their list. A later call with the same transfer sends only the
+ * batches that are not acknowledged. A caller whose commit fails with missing_blocks deletes transfer.uploadedBatches.
+ * @param {Transfer} transfer
+ * @returns {Promise<BlockList>}
+ */
+export async function uploadBlocks(transfer, attempt = 1) {
+  try {
+    return await sendBatches(transfer);
+  } catch (error) {
+    // A page is refused if garbage collection has removed its blocks.
+    const areBlocksMissing = error instanceof Problem && error.code === 'missing_blocks';
+    if (areBlocksMissing || error instanceof FileChangeError) delete transfer.uploadedBatches;
+    if (areBlocksMissing && attempt === 1) return uploadBlocks(transfer, attempt + 1);
+    throw error;
+  }
 }
 
 /**
@@ -174,8 +193,9 @@ export async function hasSameContent({namespace, content, signal, onProgress}, f
  */
 export async function prepareContent(upload, needsBlocks = false) {
   if (needsBlocks || upload.content.size > MAX_SINGLE_REQUEST_BYTES) {
-    // A page is refused if garbage collection has removed its blocks.
-    return uploadBlocks(upload).catch((error) => error.code === 'missing_blocks' ? uploadBlocks(upload) : Promise.reject(error));
+    const {namespace, identity, content, signal, onProgress} = upload;
+    const formatURL = (/** @type {string} */ suffix) => formatNamespaceURL(namespace, suffix);
+    return uploadBlocks(upload.transfer ??= {content, signal, onProgress, formatURL, blockSize: identity.chunking.block_size});
   }
   const blocks = await readBlocks(upload.content, MAX_SINGLE_REQUEST_BYTES);
   await verifyBlocks(upload.content, MAX_SINGLE_REQUEST_BYTES, blocks);

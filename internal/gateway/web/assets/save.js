@@ -113,13 +113,13 @@ async function putFiles(uploads, request, attempt = 1) {
       upload.wasLocked = error.code === 'locked';
       return null;
     }
-    if (error.code === 'missing_blocks' && attempt < MAX_SAVE_ATTEMPTS) {
-      for (const member of uploads) delete member.preparedContent; // Garbage collection has removed uploaded blocks.
-      return putFiles(uploads, request, attempt + 1);
+    if (error.code === 'missing_blocks') { // Garbage collection has removed uploaded blocks.
+      for (const member of uploads) member.preparedContent = member.transfer = undefined;
+      if (attempt < MAX_SAVE_ATTEMPTS) return putFiles(uploads, request, attempt + 1);
     }
     if (error.code === 'missing_blocks' || !(isRepeated || error.isOutcomeUnknown)) throw error;
     upload.unansweredRequest = request;
-    throw new UnknownOutcomeError(`The file may have been saved. ${error.message}`);
+    throw new UnknownOutcomeError(`The file may have been saved. ${error.message}`, {cause: error});
   }
 }
 
@@ -235,7 +235,9 @@ export async function saveFiles(uploads, chooseReplacement) {
   try {
     for (let attempt = 0; attempt < MAX_SAVE_ATTEMPTS; attempt++) {
       const outcome = await attemptSave(uploads, chooseReplacement);
-      if (outcome) return outcome;
+      if (!outcome) continue;
+      for (const member of uploads) delete member.transfer;
+      return outcome;
     }
   } finally {
     if (!uploads[0].unansweredRequest) for (const member of uploads) delete member.preparedContent;

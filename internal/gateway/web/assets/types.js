@@ -39,7 +39,20 @@
 
 /** @typedef {{hash: string, size: number, token: string}} BlockClaim */
 
-/** @typedef {Uint8Array | {blocks: BlockClaim[]} | {pages: string[]}} Content A file's bytes, or its uploaded blocks. */
+/** @typedef {{blocks: BlockClaim[]} | {pages: string[]}} BlockList */
+
+/** @typedef {Uint8Array | BlockList} Content A file's bytes, or its uploaded blocks. */
+
+/**
+ * @typedef {object} Transfer The resumable upload of the blocks of one file.
+ * @property {File} content
+ * @property {number} blockSize
+ * @property {(suffix: 'blocks' | 'pages') => string} formatURL
+ * @property {AbortSignal} signal
+ * @property {(byteCount: number) => void} onProgress
+ * @property {object} [headers]
+ * @property {BlockClaim[][]} [uploadedBatches] A retry does not send them again.
+ */
 
 /**
  * @typedef {object} Upload
@@ -50,7 +63,7 @@
  * @property {AbortSignal} signal
  * @property {(byteCount: number) => void} onProgress
  * @property {Content} [preparedContent]
- * @property {BlockClaim[][]} [uploadedBatches] A retry does not send them again.
+ * @property {Transfer} [transfer]
  * @property {SaveRequest} [unansweredRequest] It may have been applied, so a retry repeats it under its key.
  * @property {string} [lastRefusal] The reason for the last conflict or lock.
  * @property {boolean} [wasLocked] Whether that reason is a lock.

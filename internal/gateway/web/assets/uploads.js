@@ -9,6 +9,7 @@ import {createBadge, createButton, createElement, createHint, createRow, createT
 import {describeError} from './errors.js';
 import {formatSize, formatTime} from './format.js';
 import {UnknownOutcomeError, saveFiles} from './save.js';
+import {retryAcrossOutages} from './transfers.js';
 import {groupFiles} from './upload-groups.js';
 import {displayRow} from './upload-panel.js';
 
@@ -84,7 +85,7 @@ async function drainQueue() {
 }
 
 /**
- * Queues task, and displays it in a row until the user clears that. A failed task can be retried.
+ * Queues task, and displays it in a row until the user clears that. A task runs again after a network outage, and a failed one can be retried.
  * @param {string} label
  * @param {(signal: AbortSignal, progress: HTMLProgressElement) => Promise<keyof BADGE_LABELS>} task
  * @returns {Promise<TaskOutcome>} It stays pending while a failed task can be retried.
@@ -95,6 +96,8 @@ export function enqueueTask(label, task) {
   const finalOutcome = new Promise((resolve) => { resolveOutcome = resolve; });
   const controller = new AbortController();
   let isUnknown = false;
+  /** @type {Element | undefined} */
+  let outageHint;
   const row = createElement('div', {onretry: scheduleTask, oncancel: cancelTask});
   const progress = createElement('progress', {value: 0, 'aria-label': label});
   /** @type {(controls: Element[], detail?: Element) => void} */
@@ -107,10 +110,15 @@ export function enqueueTask(label, task) {
     displayRow(row, outcome === 'locked' ? 'conflict' : outcome);
     resolveOutcome(outcome);
   }
+  /** @param {boolean} isWaiting */
+  function setWaiting(isWaiting) {
+    if (isWaiting) progress.after(outageHint ??= createHint('Waiting for the network. The upload continues by itself.'));
+    else outageHint?.remove();
+  }
   async function runTask() {
     displayRow(row, 'running');
     try {
-      finishTask(await task(controller.signal, progress));
+      finishTask(await retryAcrossOutages(() => task(controller.signal, progress), controller.signal, setWaiting));
     } catch (error) {
       isUnknown = error instanceof UnknownOutcomeError;
       if (controller.signal.aborted && !isUnknown) return finishTask('canceled');
