@@ -662,6 +662,37 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/search:
+    get:
+      operationId: searchNames
+      tags: [Listings]
+      summary: Find current entries by name
+      description: >-
+        An entry matches if its name contains every word of `query`. Case, accents, character width and the Unicode
+        normalization form are ignored. A page has at most 1,000 matches, and may be short or empty; the search is complete only when `next_page_token`
+        is absent. An entry that matches from the first page to the last is in exactly one of them.
+      parameters:
+        - name: query
+          in: query
+          required: true
+          description: "Words, separated by white space or `*`. At most 1,024 bytes, without `/`."
+          schema: {type: string}
+        - name: namespace
+          in: query
+          description: The ID of the only namespace to search. The default is every namespace that the caller can read.
+          schema: {type: string}
+        - $ref: "#/components/parameters/page_token"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SearchPage"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/deleted:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -2491,6 +2522,21 @@ components:
         seq: {$ref: "#/components/schemas/Seq"}
         history_id: {type: string}
         files: {type: array, items: {$ref: "#/components/schemas/FileInfo"}}
+        next_page_token: {type: string}
+    SearchMatch:
+      description: A current entry whose name contains every word of a query.
+      type: object
+      allOf: [{$ref: "#/components/schemas/FileInfo"}]
+      required: [namespace, namespace_name]
+      properties:
+        namespace: {$ref: "#/components/schemas/NamespaceID"}
+        namespace_name: {type: string}
+    SearchPage:
+      description: One page of matches, ordered by namespace ID and then from the newest entry to the oldest.
+      type: object
+      required: [matches]
+      properties:
+        matches: {type: array, items: {$ref: "#/components/schemas/SearchMatch"}}
         next_page_token: {type: string}
     UndeletionPage:
       description: "One page of the plan that returns a deleted tree. All pages describe the same `seq`."

@@ -21,17 +21,25 @@ func printTree(ctx context.Context, target remote, seq api.Seq) error {
 	if err != nil {
 		return err
 	}
-	files, output := target.sdk.ListSnapshot(ctx, snapshot), bufio.NewWriter(os.Stdout)
+	return printFileStream(target.sdk.ListSnapshot(ctx, snapshot), func(file api.FileInfo) (api.FileInfo, string) {
+		return file, snapshot.GetRelativePath(file)
+	})
+}
+
+// printFileStream prints items in bounded memory. describeItem returns the file and the path of a row.
+func printFileStream[Item any](items iter.Seq2[Item, error], describeItem func(Item) (api.FileInfo, string)) error {
+	output := bufio.NewWriter(os.Stdout)
 	if isJSONOutput {
-		return errors.Join(writeJSONArray(output, files), output.Flush())
+		return errors.Join(writeJSONArray(output, items), output.Flush())
 	}
 	table, rowCount := newTableWriter(output), 0
 	writeFileHeadings(table, "PATH")
-	for file, err := range files {
+	for item, err := range items {
 		if err != nil {
 			return errors.Join(err, table.Flush(), output.Flush())
 		}
-		writeFileRow(table, file, snapshot.GetRelativePath(file)+getKindSuffix(file))
+		file, path := describeItem(item)
+		writeFileRow(table, file, path+getKindSuffix(file))
 		if rowCount++; rowCount%alignedRowCount == 0 {
 			if err := table.Flush(); err != nil {
 				return err
@@ -42,14 +50,14 @@ func printTree(ctx context.Context, target remote, seq api.Seq) error {
 }
 
 // writeJSONArray leaves the array open after an error, so that no parser accepts a partial listing.
-func writeJSONArray(output *bufio.Writer, files iter.Seq2[api.FileInfo, error]) error {
+func writeJSONArray[Item any](output *bufio.Writer, items iter.Seq2[Item, error]) error {
 	fmt.Fprint(output, "[")
 	separator := ""
-	for file, err := range files {
+	for item, err := range items {
 		if err != nil {
 			return err
 		}
-		encoded, err := json.MarshalIndent(file, "  ", "  ")
+		encoded, err := json.MarshalIndent(item, "  ", "  ")
 		if err != nil {
 			return err
 		}

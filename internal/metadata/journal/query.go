@@ -7,6 +7,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/nameindex"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
 
@@ -16,13 +17,18 @@ const maxJournalRangeBytes = 4 << 20
 // AnswerQuery reads snapshot, which must be consistent. The answer is
 // valid only if snapshot.Err is nil afterwards.
 func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
+	return AnswerIndexedQuery(snapshot, query, nil)
+}
+
+// AnswerIndexedQuery is AnswerQuery whose searches use and update nameCache.
+func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *nameindex.Cache) *journalpb.Answer {
 	checked := newCheckedReader(snapshot)
 	status := checked.shard.SplitStatus
 	reason := checkQueryOwnership(status, query)
 	if reason != nil {
 		return &journalpb.Answer{Refusal: reason}
 	}
-	state, answer := &writeBuffer{Reader: hideMovedKeys(checked, status)}, &journalpb.Answer{}
+	state, answer := &writeBuffer{Reader: hideMovedKeys(checked, status), nameCache: nameCache}, &journalpb.Answer{}
 	switch query.GetType() {
 	case journalpb.Query_GET_SPLIT_STATUS:
 		answer.SplitStatus = status
@@ -93,6 +99,8 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 		answer.Seq = v.findSeq(query.TimeUnixNano)
 	case journalpb.Query_LIST_CHILDREN, journalpb.Query_LIST_TREE:
 		return v.listDirectory(query, answer)
+	case journalpb.Query_SEARCH_NAMES:
+		return v.searchNames(query, answer)
 	case journalpb.Query_LIST_DELETED:
 		return v.listDeleted(query, answer)
 	case journalpb.Query_PLAN_UNDELETION:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/tessera-drive/tessera/internal/metadata/nameindex"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
 
@@ -35,6 +36,8 @@ type writeBuffer struct {
 	ancestors   ancestorCache
 	// lastParents is used only by views that observe no buffered writes.
 	lastParents *formerParents
+	// nameCache may be set for a query.
+	nameCache *nameindex.Cache
 }
 
 func (b *writeBuffer) allocateBytes(size int) []byte {

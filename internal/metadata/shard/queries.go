@@ -76,7 +76,7 @@ func (s *Service) answerQueries(ctx context.Context, source *endpoint) {
 			if err != nil {
 				failQueries(batch, err)
 			} else {
-				answerFromSnapshot(s.dispatchScans(batch))
+				s.answerFromSnapshot(s.dispatchScans(batch))
 			}
 		}
 	}
@@ -119,10 +119,11 @@ func (s *Service) dispatchScans(batch []pendingQuery) []pendingQuery {
 }
 
 func (s *Service) enqueueScan(pending pendingQuery) {
+	queue := s.selectQueue(pending.query)
 	select {
-	case s.selectQueue(pending.query) <- pending:
+	case queue <- pending:
 	default:
-		s.refuseRequest(pending.request, rpc.Errorf(rpc.Overloaded, "the node has %d queued scans", maxQueuedQueries))
+		s.refuseRequest(pending.request, rpc.Errorf(rpc.Overloaded, "the node has %d queued scans", cap(queue)))
 	}
 }
 
@@ -132,17 +133,19 @@ func (s *Service) selectQueue(query *journalpb.Query) chan<- pendingQuery {
 		return s.saveReads
 	case journalpb.Query_READ_JOURNAL:
 		return s.journalReads
+	case journalpb.Query_SEARCH_NAMES:
+		return s.searches
 	default:
 		return s.scans
 	}
 }
 
-// startScanWorkers gives listings a quarter of the cores and catch-up a half, because the Go scheduler has no priorities.
+// startScanWorkers gives searches an eighth of the cores, listings a quarter and catch-up a half, because the Go scheduler has no priorities.
 func (s *Service) startScanWorkers(ctx context.Context) {
 	coreCount := runtime.GOMAXPROCS(0)
-	for queue, count := range map[chan pendingQuery]int{s.saveReads: maxConcurrentScans, s.journalReads: coreCount / 2, s.scans: coreCount / 4} {
+	for queue, count := range map[chan pendingQuery]int{s.saveReads: maxConcurrentScans, s.journalReads: coreCount / 2, s.scans: coreCount / 4, s.searches: coreCount / 8} {
 		for range min(max(count, minConcurrentScans), maxConcurrentScans) {
-			s.workers.Go(func() { answerScans(ctx, queue) })
+			s.workers.Go(func() { s.answerScans(ctx, queue) })
 		}
 	}
 }
@@ -160,19 +163,19 @@ func isPointQuery(query *journalpb.Query) bool {
 	}
 }
 
-func answerScans(ctx context.Context, queue <-chan pendingQuery) {
+func (s *Service) answerScans(ctx context.Context, queue <-chan pendingQuery) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case pending := <-queue:
-			answerFromSnapshot([]pendingQuery{pending})
+			s.answerFromSnapshot([]pendingQuery{pending})
 		}
 	}
 }
 
 // answerFromSnapshot answers queries of one group that have passed their read barrier.
-func answerFromSnapshot(batch []pendingQuery) {
+func (s *Service) answerFromSnapshot(batch []pendingQuery) {
 	if len(batch) == 0 {
 		return
 	}
@@ -190,7 +193,7 @@ func answerFromSnapshot(batch []pendingQuery) {
 		for _, pending := range batch {
 			answer := &journalpb.Answer{Refusal: pending.replica.checkHistory(pending.group, pending.query.GetHistoryId())}
 			if answer.Refusal == nil {
-				answer = journal.AnswerQuery(state, pending.query)
+				answer = journal.AnswerIndexedQuery(state, pending.query, s.nameCache)
 			}
 			if err := state.Err(); err != nil {
 				return err

@@ -14,6 +14,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/nameindex"
 	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
@@ -39,8 +40,9 @@ type Service struct {
 	metrics   *serviceMetrics
 	// These queues hold the queries of all shards that read many keys and have passed
 	// their read barrier. Each has its own workers, so that listings cannot delay saves or watchers.
-	saveReads, journalReads, scans chan pendingQuery
-	workers                        sync.WaitGroup
+	saveReads, journalReads, scans, searches chan pendingQuery
+	workers                                  sync.WaitGroup
+	nameCache                                *nameindex.Cache
 	// feedSelections maps the filter ID of each open feed to its *feedSelection.
 	feedSelections sync.Map
 
@@ -87,6 +89,8 @@ func NewService(runtime *node.Runtime, histories HistorySource) *Service {
 		scans:        make(chan pendingQuery, maxQueuedQueries),
 		saveReads:    make(chan pendingQuery, maxQueuedQueries),
 		journalReads: make(chan pendingQuery, maxQueuedQueries),
+		searches:     make(chan pendingQuery, maxQueuedSearches),
+		nameCache:    newNameCache(),
 		replicas:     map[multiraft.GroupID]*replica{},
 		endpoints:    map[multiraft.GroupID]*endpoint{},
 	}

@@ -37,6 +37,7 @@ var ForwardedMethods = []rpc.Method{methodExecute, methodQuery}
 
 var listingTypes = []journalpb.Query_Type{
 	journalpb.Query_LIST_CHILDREN, journalpb.Query_LIST_TREE, journalpb.Query_LIST_DELETED, journalpb.Query_LIST_HISTORY, journalpb.Query_LIST_CONFLICTS,
+	journalpb.Query_SEARCH_NAMES,
 }
 
 // NewClient returns a client that reaches shards through pool, at the addresses that router finds.

@@ -48,7 +48,8 @@ const (
 	Query_LIST_LOST_BLOCKS         Query_Type = 31
 	Query_LIST_LOST_RANGES         Query_Type = 32
 	Query_PLAN_UNDELETION          Query_Type = 33
-	Query_GET_ACCOUNT_VERSION      Query_Type = 70 // Added in version 4. Answer.seq has that of history_id.
+	Query_SEARCH_NAMES             Query_Type = 100 // Added in version 4.
+	Query_GET_ACCOUNT_VERSION      Query_Type = 70  // Added in version 4. Answer.seq has that of history_id.
 	Query_PLAN_REPLAY              Query_Type = 60
 	Query_GET_SPLIT_STATUS         Query_Type = 90 // Added in version 4.
 	Query_FIND_NAMESPACE           Query_Type = 91 // Added in version 4. It checks no membership, and has an empty answer if the namespace exists.
@@ -57,34 +58,35 @@ const (
 // Enum value maps for Query_Type.
 var (
 	Query_Type_name = map[int32]string{
-		0:  "UNSPECIFIED",
-		1:  "GET_NAMESPACE",
-		2:  "LIST_NAMESPACES",
-		3:  "LIST_MEMBERS",
-		4:  "STAT_FILE",
-		5:  "OPEN_FILE",
-		6:  "READ_PAGE",
-		7:  "FIND_MISSING_BLOCKS",
-		8:  "READ_JOURNAL",
-		9:  "FIND_SEQ",
-		10: "LIST_CHILDREN",
-		11: "LIST_TREE",
-		12: "LIST_DELETED",
-		13: "LIST_HISTORY",
-		14: "LIST_LOCKS",
-		15: "LIST_CONFLICTS",
-		16: "PREVIEW_COMMIT",
-		17: "LIST_REFERENCES",
-		18: "FIND_REVISIONS",
-		19: "LIST_AUDIT_RECORDS",
-		30: "FILTER_REFERENCED_BLOCKS",
-		31: "LIST_LOST_BLOCKS",
-		32: "LIST_LOST_RANGES",
-		33: "PLAN_UNDELETION",
-		70: "GET_ACCOUNT_VERSION",
-		60: "PLAN_REPLAY",
-		90: "GET_SPLIT_STATUS",
-		91: "FIND_NAMESPACE",
+		0:   "UNSPECIFIED",
+		1:   "GET_NAMESPACE",
+		2:   "LIST_NAMESPACES",
+		3:   "LIST_MEMBERS",
+		4:   "STAT_FILE",
+		5:   "OPEN_FILE",
+		6:   "READ_PAGE",
+		7:   "FIND_MISSING_BLOCKS",
+		8:   "READ_JOURNAL",
+		9:   "FIND_SEQ",
+		10:  "LIST_CHILDREN",
+		11:  "LIST_TREE",
+		12:  "LIST_DELETED",
+		13:  "LIST_HISTORY",
+		14:  "LIST_LOCKS",
+		15:  "LIST_CONFLICTS",
+		16:  "PREVIEW_COMMIT",
+		17:  "LIST_REFERENCES",
+		18:  "FIND_REVISIONS",
+		19:  "LIST_AUDIT_RECORDS",
+		30:  "FILTER_REFERENCED_BLOCKS",
+		31:  "LIST_LOST_BLOCKS",
+		32:  "LIST_LOST_RANGES",
+		33:  "PLAN_UNDELETION",
+		100: "SEARCH_NAMES",
+		70:  "GET_ACCOUNT_VERSION",
+		60:  "PLAN_REPLAY",
+		90:  "GET_SPLIT_STATUS",
+		91:  "FIND_NAMESPACE",
 	}
 	Query_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -111,6 +113,7 @@ var (
 		"LIST_LOST_BLOCKS":         31,
 		"LIST_LOST_RANGES":         32,
 		"PLAN_UNDELETION":          33,
+		"SEARCH_NAMES":             100,
 		"GET_ACCOUNT_VERSION":      70,
 		"PLAN_REPLAY":              60,
 		"GET_SPLIT_STATUS":         90,
@@ -167,6 +170,8 @@ type Query struct {
 	// Lets any replica answer a LIST_NAMESPACES, and the leader a PREVIEW_COMMIT, from its own state without a quorum.
 	AllowsStale     bool        `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
 	Offset          uint64      `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
+	SearchText      string      `protobuf:"bytes,100,opt,name=search_text,json=searchText,proto3" json:"search_text,omitempty"`                // For SEARCH_NAMES.
+	EndFileId       uint64      `protobuf:"varint,101,opt,name=end_file_id,json=endFileId,proto3" json:"end_file_id,omitempty"`                // For SEARCH_NAMES: the exclusive upper bound of the file IDs, or 0 for none.
 	IncludesMarks   bool        `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"`       // For LIST_CONFLICTS.
 	IncludesForks   bool        `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"`       // For GET_NAMESPACE.
 	Member          string      `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                           // For GET_NAMESPACE: the user whose role_versions the answer has.
@@ -328,6 +333,20 @@ func (x *Query) GetOffset() uint64 {
 	return 0
 }
 
+func (x *Query) GetSearchText() string {
+	if x != nil {
+		return x.SearchText
+	}
+	return ""
+}
+
+func (x *Query) GetEndFileId() uint64 {
+	if x != nil {
+		return x.EndFileId
+	}
+	return 0
+}
+
 func (x *Query) GetIncludesMarks() bool {
 	if x != nil {
 		return x.IncludesMarks
@@ -404,6 +423,7 @@ type Answer struct {
 	NextLostRange        *LostRange        `protobuf:"bytes,31,opt,name=next_lost_range,json=nextLostRange,proto3" json:"next_lost_range,omitempty"` // Only file_id and offset are set.
 	UndeletionSteps      []*UndeletionStep `protobuf:"bytes,32,rep,name=undeletion_steps,json=undeletionSteps,proto3" json:"undeletion_steps,omitempty"`
 	EarlierDeletionCount uint64            `protobuf:"varint,33,opt,name=earlier_deletion_count,json=earlierDeletionCount,proto3" json:"earlier_deletion_count,omitempty"`
+	NextEndFileId        uint64            `protobuf:"varint,100,opt,name=next_end_file_id,json=nextEndFileId,proto3" json:"next_end_file_id,omitempty"`      // For SEARCH_NAMES: the end_file_id of the next step, or 0 if the search is complete.
 	SupersededSeqs       []uint64          `protobuf:"varint,40,rep,packed,name=superseded_seqs,json=supersededSeqs,proto3" json:"superseded_seqs,omitempty"` // For LIST_CONFLICTS: one for each supersession mark. Marks follow the conflict copies.
 	MarkSeqs             []uint64          `protobuf:"varint,41,rep,packed,name=mark_seqs,json=markSeqs,proto3" json:"mark_seqs,omitempty"`                   // For LIST_CONFLICTS: the commit that added each mark, in the order of superseded_seqs.
 	Forks                []*Fork           `protobuf:"bytes,50,rep,name=forks,proto3" json:"forks,omitempty"`
@@ -595,6 +615,13 @@ func (x *Answer) GetUndeletionSteps() []*UndeletionStep {
 func (x *Answer) GetEarlierDeletionCount() uint64 {
 	if x != nil {
 		return x.EarlierDeletionCount
+	}
+	return 0
+}
+
+func (x *Answer) GetNextEndFileId() uint64 {
+	if x != nil {
+		return x.NextEndFileId
 	}
 	return 0
 }
@@ -1066,8 +1093,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xde\n" +
-	"\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xb1\v\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1088,7 +1114,10 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x0f \x01(\tR\thistoryId\x12!\n" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
-	"\x06offset\x18\x1e \x01(\x04R\x06offset\x12%\n" +
+	"\x06offset\x18\x1e \x01(\x04R\x06offset\x12\x1f\n" +
+	"\vsearch_text\x18d \x01(\tR\n" +
+	"searchText\x12\x1e\n" +
+	"\vend_file_id\x18e \x01(\x04R\tendFileId\x12%\n" +
 	"\x0eincludes_marks\x18( \x01(\bR\rincludesMarks\x12%\n" +
 	"\x0eincludes_forks\x182 \x01(\bR\rincludesForks\x12\x16\n" +
 	"\x06member\x18< \x01(\tR\x06member\x12>\n" +
@@ -1097,7 +1126,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"revocation\x12)\n" +
 	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\x12#\n" +
 	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\x128\n" +
-	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\"\xa9\x04\n" +
+	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\"\xbb\x04\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1124,11 +1153,12 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x18FILTER_REFERENCED_BLOCKS\x10\x1e\x12\x14\n" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
-	"\x0fPLAN_UNDELETION\x10!\x12\x17\n" +
+	"\x0fPLAN_UNDELETION\x10!\x12\x10\n" +
+	"\fSEARCH_NAMES\x10d\x12\x17\n" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
 	"\vPLAN_REPLAY\x10<\x12\x14\n" +
 	"\x10GET_SPLIT_STATUS\x10Z\x12\x12\n" +
-	"\x0eFIND_NAMESPACE\x10[\"\xbe\v\n" +
+	"\x0eFIND_NAMESPACE\x10[\"\xe7\v\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1155,6 +1185,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0fnext_lost_range\x18\x1f \x01(\v2\x1d.tessera.journal.v1.LostRangeR\rnextLostRange\x12M\n" +
 	"\x10undeletion_steps\x18  \x03(\v2\".tessera.journal.v1.UndeletionStepR\x0fundeletionSteps\x124\n" +
 	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\x12'\n" +
+	"\x10next_end_file_id\x18d \x01(\x04R\rnextEndFileId\x12'\n" +
 	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\x12\x1b\n" +
 	"\tmark_seqs\x18) \x03(\x04R\bmarkSeqs\x12.\n" +
 	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\x12,\n" +

@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/nameindex"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
@@ -35,6 +36,8 @@ func (t *Transport) NewClient() *shard.Client {
 type Transport struct {
 	// ClusterVersion is that of new entries. Raising it simulates a finalization.
 	ClusterVersion atomic.Uint32
+	// NameCache serves searches. It may be nil.
+	NameCache *nameindex.Cache
 
 	now    func() time.Time
 	mutex  sync.Mutex
@@ -97,7 +100,7 @@ func (t *Transport) Execute(_ context.Context, shardIndex int, command *journalp
 func (t *Transport) Query(_ context.Context, shardIndex int, query *journalpb.Query) (*journalpb.Answer, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return journal.AnswerQuery(t.shards[shardIndex].state, query), nil
+	return journal.AnswerIndexedQuery(t.shards[shardIndex].state, query, t.NameCache), nil
 }
 
 // Subscribe implements shard.Transport. It delivers the entries of all namespaces.
