@@ -18,6 +18,7 @@ import (
 var moveScenarios = map[string]scenario{
 	"MoveToIgnoringNamespace": testMoveToIgnoringNamespace,
 	"MovesWithSyncProcess":    testMovesWithSyncProcess,
+	"MovesBetweenCopies":      testMovesBetweenCopies,
 }
 
 // waitForHeldMove fails if the client of directory commits the deletion of name.

@@ -77,6 +77,8 @@ type Report struct {
 	// VerificationNumber is set while the client compares the disk with its state for this request.
 	// A request that repeats the number gets the result of that comparison.
 	VerificationNumber uint64 `json:"verification_number,omitempty"`
+	// Overwrites is set only in the reply to ipc.FindOverwrites.
+	Overwrites map[api.FileID]bool `json:"overwrites,omitempty"`
 
 	EntryCount        int `json:"entry_count"`
 	PendingCount      int `json:"pending_count"`

@@ -91,7 +91,12 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 	}
 	index := scanner.NewDepartureIndex(unlocated)
 	source, _ := ReadBinding(f.sourcePath) // Without it no directory is a replica, which only holds more deletions.
+	departuresByName := map[string][]scanner.Departure{}
+	for _, departure := range unlocated {
+		departuresByName[departure.Name] = append(departuresByName[departure.Name], departure)
+	}
 	for rootPath, other := range others {
+		candidates := map[api.FileID]overwriteCandidate{}
 		// A directory that syncs the same entries has a copy of each.
 		isReplica := other.Namespace == source.Namespace && (other.RootID == source.RootID || other.RootID == 0 || source.RootID == 0)
 		other.walkTree(".", 0, func(entryPath string, info localfs.Info, ancestorChangeTime int64) {
@@ -101,7 +106,13 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 					addArrival(departure, arrival{rootPath, entryPath}, other.isPending(entryPath, info))
 				}
 			}
+			for _, departure := range departuresByName[info.Name] {
+				if other.Namespace == source.Namespace && departure.MayHaveOverwritten(info, ancestorChangeTime) {
+					candidates[departure.FileID] = overwriteCandidate{departure, filepath.Join(rootPath, entryPath)}
+				}
+			}
 		})
+		other.addOverwrites(ctx, rootPath, candidates, destinations)
 	}
 	return destinations
 }

@@ -221,6 +221,9 @@ func (s *session) executeRequest(ctx context.Context, pending request) error {
 	if s.directory.Frontend == nil {
 		s.watcher.FlushEvents(ctx)
 	}
+	if command, argument := pending.kind.SplitPath(); command == ipc.FindOverwrites {
+		return s.reportOverwrites(argument, pending.reply)
+	}
 	switch pending.kind {
 	case ipc.ConfirmDeletions:
 		s.engine.ConfirmDeletions()

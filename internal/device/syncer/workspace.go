@@ -135,7 +135,7 @@ func GetStatus(ctx context.Context, directory string) (status.Report, error) {
 			report, err = ipc.Send(directory, ipc.GetStatus.WithPath(strconv.FormatUint(report.VerificationNumber, 10)))
 		}
 		if errors.Is(err, ipc.ErrNotRunning) {
-			report, err = inspectStoppedClient(context.WithoutCancel(ctx), directory)
+			report, err = inspectStoppedClient(context.WithoutCancel(ctx), directory, (*engine.Engine).BuildOfflineReport)
 		}
 		// The lock may belong to a client that has just started.
 		if !errors.Is(err, context.DeadlineExceeded) || time.Now().After(deadline) {
@@ -144,7 +144,7 @@ func GetStatus(ctx context.Context, directory string) (status.Report, error) {
 	}
 }
 
-func inspectStoppedClient(ctx context.Context, directory string) (status.Report, error) {
+func inspectStoppedClient(ctx context.Context, directory string, buildReport func(*engine.Engine) (status.Report, error)) (status.Report, error) {
 	binding, err := ReadBinding(directory)
 	if err != nil {
 		return status.Report{}, err
@@ -157,7 +157,7 @@ func inspectStoppedClient(ctx context.Context, directory string) (status.Report,
 	if err != nil {
 		return status.Report{}, err
 	}
-	report, err := opened.engine.BuildOfflineReport()
+	report, err := buildReport(opened.engine)
 	report.Directory = directory
 	return report, errors.Join(err, opened.Close())
 }

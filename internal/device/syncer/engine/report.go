@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -19,6 +20,29 @@ func (e *Engine) BuildOfflineReport() (status.Report, error) {
 	e.restoration.ScheduleCheck(false)
 	err := e.local.ScanChanges()
 	return e.BuildReport(), err
+}
+
+// FindOverwrites scans the entries with fileIDs, and returns tree.Overwritten of each. It is also for an engine with Config.IsReadOnly.
+func (e *Engine) FindOverwrites(fileIDs []api.FileID) (isOverwritten map[api.FileID]bool, err error) {
+	scan := e.local.UpdateLocalTree
+	if e.config.IsReadOnly {
+		e.restoration.ScheduleCheck(false)
+		scan = e.local.ScanChanges
+	}
+	for _, fileID := range fileIDs {
+		if node := e.trees.FindByFileID(fileID); node != nil && node.Synced != nil {
+			e.RequestScan(node.GetDisplayPath(), false)
+		}
+	}
+	if err := scan(); err != nil {
+		return nil, err
+	}
+	isOverwritten = map[api.FileID]bool{}
+	for _, fileID := range fileIDs {
+		node := e.trees.FindByFileID(fileID)
+		isOverwritten[fileID] = node != nil && node.Local != nil && node.HasFlag(tree.Overwritten)
+	}
+	return isOverwritten, nil
 }
 
 // BuildReport returns the current status. Its cost is linear in the number of entries.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -12,6 +13,9 @@ import (
 // Departure describes a locally deleted entry, so that it can be recognized wherever it has moved.
 type Departure struct {
 	Identity, Device uint64
+	// FileID and Name are those on the server.
+	FileID api.FileID
+	Name   string
 	// Stamp is zero unless the entry is a file.
 	Stamp   Stamp
 	mountID uint64
@@ -47,6 +51,7 @@ func (s Stamp) getBucket(offset int64) Stamp {
 // DescribeDeparture takes a node that is deleted locally.
 func (s *Scanner) DescribeDeparture(node *tree.Node) Departure {
 	departure := s.describeIdentity(node.Fingerprint.Identity)
+	departure.FileID, departure.Name = node.FileID, node.Remote.Name
 	volume := node.Remote.Parent
 	for volume.Local == nil && volume.Remote != nil {
 		volume = volume.Remote.Parent
@@ -75,6 +80,20 @@ func (d Departure) IsMove(info localfs.Info, ancestorChangeTime int64) bool {
 		return info.LinkCount == 0 || info.LinkCount >= d.linkCount
 	}
 	return info.HasWeakIdentity || ancestorChangeTime >= d.presenceTime
+}
+
+// WithPresenceTime returns d for an entry that had not yet left at presenceTime, in Unix nanoseconds.
+func (d Departure) WithPresenceTime(presenceTime int64) Departure {
+	d.presenceTime = max(d.presenceTime, presenceTime)
+	return d
+}
+
+// MayHaveOverwritten reports whether a move of d may have written info, an entry with its name in another copy of the namespace.
+func (d Departure) MayHaveOverwritten(info localfs.Info, ancestorChangeTime int64) bool {
+	if info.Identity == d.Identity {
+		return d.IsMove(info, ancestorChangeTime)
+	}
+	return info.Kind != localfs.KindDirectory && info.ChangeTime >= d.presenceTime
 }
 
 // DepartureIndex finds the departures that an entry on disk may continue.

@@ -107,6 +107,8 @@ const (
 	Unrecorded
 	// Installing marks a directory that was listed on demand, until its children are on disk.
 	Installing
+	// Overwritten marks an entry that an application has replaced or written since its synced content last changed, even with the same bytes.
+	Overwritten
 )
 
 // Verification says whether the fingerprint of a local file vouches for its content ID.

@@ -161,6 +161,9 @@ func (t *Tree) SetEntries(node *Node, local, synced, remote *Entry) {
 	} else if local.Equal(synced) {
 		local = synced
 	}
+	if synced == nil || node.Synced == nil || synced.Content != node.Synced.Content {
+		node.SetFlag(Overwritten, false)
+	}
 	updateChildIndexes(node, local, remote)
 	t.pathMutex.Lock()
 	node.Local, node.Synced, node.Remote = local, synced, remote

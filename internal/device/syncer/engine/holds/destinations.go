@@ -3,8 +3,10 @@ package holds
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
@@ -21,6 +23,8 @@ type Destination struct {
 	Path string
 	// IsPending means that a running process is expected to commit it.
 	IsPending bool
+	// IsSameEntry means that it has overwritten its own counterpart in another copy of the namespace. That commits nothing, so the deletion is canceled.
+	IsSameEntry bool
 }
 
 // DestinationFinder searches the directories that other processes sync with the history historyID, and
@@ -47,11 +51,15 @@ type DestinationTracker struct {
 	// hasNewSearch means that an element of searches has not been in a job.
 	hasNewSearch, isRunning bool
 	retryTime               time.Time
+	// cancellationTimes holds when each deletion was canceled, in Unix nanoseconds, so that one overwrite cancels no second deletion.
+	cancellationTimes map[api.FileID]int64
 }
 
 // NewDestinationTracker returns a DestinationTracker that tracks no node yet.
 func NewDestinationTracker(config DestinationTrackerConfig) *DestinationTracker {
-	return &DestinationTracker{DestinationTrackerConfig: config, searches: map[*tree.Node]*destinationSearch{}, retryTime: workqueue.Never}
+	return &DestinationTracker{
+		DestinationTrackerConfig: config, searches: map[*tree.Node]*destinationSearch{}, retryTime: workqueue.Never, cancellationTimes: map[api.FileID]int64{},
+	}
 }
 
 type destinationSearch struct {
@@ -126,11 +134,14 @@ func (t *DestinationTracker) LaunchSearch(ctx context.Context) {
 	if t.isRunning || !t.hasNewSearch && startTime.Before(t.retryTime) {
 		return
 	}
+	maps.DeleteFunc(t.cancellationTimes, func(_ api.FileID, cancellationTime int64) bool { return cancellationTime < t.State.PresenceTime })
+	var nodes []*tree.Node
 	var searches []*destinationSearch
 	var departures []scanner.Departure
 	for node, search := range t.searches {
 		if !search.isAnswered || search.Path != "" {
-			searches, departures = append(searches, search), append(departures, t.Scanner.DescribeDeparture(node))
+			nodes, searches = append(nodes, node), append(searches, search)
+			departures = append(departures, t.Scanner.DescribeDeparture(node).WithPresenceTime(t.cancellationTimes[node.FileID]))
 		}
 	}
 	t.hasNewSearch, t.isRunning, t.retryTime = false, true, workqueue.Never
@@ -140,6 +151,10 @@ func (t *DestinationTracker) LaunchSearch(ctx context.Context) {
 		t.isRunning, t.hasNewSearch = false, t.hasNewSearch || err != nil
 		for index := 0; err == nil && index < len(searches); index++ {
 			t.recordAnswer(searches[index], destinations[departures[index].Identity], startTime)
+			if node := nodes[index]; searches[index].IsSameEntry && t.searches[node] == searches[index] {
+				t.cancellationTimes[node.FileID] = t.Now().UnixNano()
+				t.Holds.Accesses.ForgetLocalDeletions([]*tree.Node{node})
+			}
 		}
 	})
 }

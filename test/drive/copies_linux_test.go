@@ -1,0 +1,94 @@
+package drive
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+)
+
+// syncedCopy is a synced directory of the namespace that the drive also has. Scripts reach it as $HOME/NAME.
+type syncedCopy struct {
+	owner *device
+	path  string
+	stop  func()
+}
+
+func (d *device) startSyncedCopy(name string) syncedCopy {
+	path := filepath.Join(d.home, name)
+	process := d.newCommand("sync", d.namespace.String(), path)
+	require.NoError(d.t, process.Start())
+	d.t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	testcluster.WaitUntil(d.t, "sync is running", func() bool { return ipc.IsListening(path) })
+	started := syncedCopy{d, path, func() {
+		require.NoError(d.t, process.Process.Signal(syscall.SIGTERM))
+		require.NoError(d.t, process.Wait())
+	}}
+	started.waitUntilSynced()
+	return started
+}
+
+func (c syncedCopy) waitUntilSynced() {
+	testcluster.WaitUntil(c.owner.t, "the directory is at the end of the journal", func() bool {
+		var report status.Report
+		require.NoError(c.owner.t, json.Unmarshal([]byte(c.owner.runCLI(0, "status", c.path, "--json", "--wait", "--timeout", testcluster.Timeout.String())), &report))
+		return report.Cursor == c.owner.getSeq()
+	})
+}
+
+// testMovesBetweenCopies moves files to their own paths in another copy of the namespace (T246).
+func testMovesBetweenCopies(t *testing.T, ana, ben *device) {
+	files := map[string]string{}
+	for _, name := range strings.Fields("renamed to-drive from-drive in-place to-stopped downloaded") {
+		files[name] = name
+		ben.saveRemoteFile(name, name)
+	}
+	ana.startDrive()
+	first, second := ana.startSyncedCopy("first"), ana.startSyncedCopy("second")
+	// Files that were saved through the API have another mtime in each copy, so a move would commit that.
+	ana.runShell(`cd ~/first; touch -d 2020-01-01 *; printf authored > authored; printf moved > unmoved; mkdir empty`)
+	waitForAll := func() {
+		for range 2 { // The second round receives the commits of the first.
+			first.waitUntilSynced()
+			second.waitUntilSynced()
+			ana.waitUntilSynced()
+		}
+	}
+	waitForAll()
+	ana.runShell(`cd ~/first; mv unmoved moved`)
+	files["authored"], files["moved"] = "authored", "moved"
+	waitForAll()
+
+	seq := ana.getSeq()
+	ana.runShell(`mv ~/first/renamed ~/first/empty ~/second; mv ~/first/to-drive .; mv from-drive ~/first; cp -p ~/second/in-place .; rm ~/second/in-place`)
+	waitForAll()
+	require.Equal(t, files, ben.readRemoteFiles())
+	require.Equal(t, seq, ana.getSeq(), "no move commits anything")
+	require.FileExists(t, filepath.Join(first.path, "renamed"))
+
+	// Each of these has a recent ctime in the other copies. The overwrite of "to-drive" cancels only one deletion.
+	ana.runShell(`rm ~/second/authored ~/second/moved ~/first/to-drive downloaded`)
+	for _, name := range strings.Fields("authored moved to-drive downloaded") {
+		delete(files, name)
+	}
+	waitForAll()
+	require.Equal(t, files, ben.readRemoteFiles())
+
+	second.stop()
+	ana.runShell(`mv to-stopped ~/second; rm ~/first/renamed`)
+	delete(files, "renamed")
+	first.waitUntilSynced()
+	ana.waitUntilSynced()
+	require.Equal(t, files, ben.readRemoteFiles())
+	content, err := os.ReadFile(ana.getPath("to-stopped"))
+	require.NoError(t, err)
+	require.Equal(t, "to-stopped", string(content))
+}
