@@ -36,7 +36,7 @@ export function formatURL(path, parameters) {
   return query ? `${path}?${query}` : path;
 }
 
-export const formatNamespaceURL = (namespace, suffix, parameters = {}) => formatURL(`/v1/namespaces/${namespace.id}/${encodePath(suffix)}`, parameters);
+export const formatNamespaceURL = (namespace, suffix, parameters = {}) => formatURL(`${namespace.url ?? `/v1/namespaces/${namespace.id}`}/${encodePath(suffix)}`, parameters);
 
 export const formatUserURL = (user, suffix = '') => `/v1/users/${encodeURIComponent(user)}${suffix}`;
 

@@ -6,6 +6,7 @@
 
 import {Problem, formatNamespaceURL, readNamespace, sendRequest, sendWithRetries} from './api.js';
 import {sendWithStallTimeout} from './transfers.js';
+import {deleteCheckpoints, readCheckpoint, writeCheckpoint} from './upload-checkpoints.js';
 
 const MAX_SINGLE_REQUEST_BYTES = 1 << 20;
 const BATCH_BYTES = 4 << 20;
@@ -110,11 +111,11 @@ async function mapBatches({content, signal: uploadSignal}, batchSize, processBat
  * @param {Transfer} transfer
  * @param {BlockClaim[]} blocks
  */
-async function stagePages({formatURL, headers, signal}, blocks) {
+async function stagePages({formatURL, signal}, blocks) {
   const pages = [];
   for (let start = 0; start < blocks.length; start += PAGE_LENGTH) {
     signal.throwIfAborted();
-    pages.push((await sendRequest('POST', formatURL('pages'), {blocks: blocks.slice(start, start + PAGE_LENGTH)}, headers)).page);
+    pages.push((await sendRequest('POST', formatURL('pages'), {blocks: blocks.slice(start, start + PAGE_LENGTH)})).page);
   }
   return pages;
 }
@@ -132,6 +133,11 @@ async function sendBatches(transfer) {
   await mapBatches(transfer, batchSize, async (batch, batchIndex, signal) => {
     if (batches[batchIndex]) return transfer.onProgress(totalSentBytes += batch.size);
     const blocks = await readBlocks(batch, blockSize);
+    const checkpoint = await readCheckpoint(transfer, batchIndex);
+    if (blocks.every(({hash}, index) => hash === checkpoint?.[index]?.hash)) {
+      batches[batchIndex] = checkpoint ?? [];
+      return transfer.onProgress(totalSentBytes += batch.size);
+    }
     const body = concatenateBytes(blocks.flatMap(encodeFrame));
     let sentBytes = 0;
     const onProgress = (/** @type {number} */ byteCount) => {
@@ -139,18 +145,20 @@ async function sendBatches(transfer) {
       sentBytes = byteCount;
     };
     const {tokens} = await sendWithRetries((/** @type {object} */ headers) =>
-      runInSlot(() => sendWithStallTimeout('POST', url, body, {...headers, ...transfer.headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal)));
+      runInSlot(() => sendWithStallTimeout('POST', url, body, {...headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal)));
     batches[batchIndex] = blocks.map(({data, hash}, index) => ({hash, size: data.length, token: tokens[index]}));
+    if (batchSize < transfer.content.size) await writeCheckpoint(transfer, batchIndex, batches[batchIndex]);
   });
   const claims = batches.flat();
   const list = claims.length > PAGE_LENGTH ? {pages: await stagePages(transfer, claims)} : {blocks: claims};
   await mapBatches(transfer, batchSize, (batch, index) => verifyBlocks(batch, blockSize, batches[index]));
+  await deleteCheckpoints(transfer); // If the commit reports missing blocks, the next attempt must send them.
   return list;
 }
 
 /**
  * Uploads the blocks of transfer.content and returns their list. A later call with the same transfer sends only the
- * batches that are not acknowledged. A caller whose commit fails with missing_blocks deletes transfer.uploadedBatches.
+ * batches that are not acknowledged. A caller whose commit fails with missing_blocks needs a new transfer.
  * @param {Transfer} transfer
  * @returns {Promise<BlockList>}
  */
@@ -161,6 +169,7 @@ export async function uploadBlocks(transfer, attempt = 1) {
     // A page is refused if garbage collection has removed its blocks.
     const areBlocksMissing = error instanceof Problem && error.code === 'missing_blocks';
     if (areBlocksMissing || error instanceof FileChangeError) delete transfer.uploadedBatches;
+    if (areBlocksMissing) await deleteCheckpoints(transfer);
     if (areBlocksMissing && attempt === 1) return uploadBlocks(transfer, attempt + 1);
     throw error;
   }
@@ -195,7 +204,8 @@ export async function prepareContent(upload, needsBlocks = false) {
   if (needsBlocks || upload.content.size > MAX_SINGLE_REQUEST_BYTES) {
     const {namespace, identity, content, signal, onProgress} = upload;
     const formatURL = (/** @type {string} */ suffix) => formatNamespaceURL(namespace, suffix);
-    return uploadBlocks(upload.transfer ??= {content, signal, onProgress, formatURL, blockSize: identity.chunking.block_size});
+    const destinationKey = `${identity.user}/${namespace.id}`;
+    return uploadBlocks(upload.transfer ??= {content, destinationKey, signal, onProgress, formatURL, blockSize: identity.chunking.block_size});
   }
   const blocks = await readBlocks(upload.content, MAX_SINGLE_REQUEST_BYTES);
   await verifyBlocks(upload.content, MAX_SINGLE_REQUEST_BYTES, blocks);

@@ -46,11 +46,11 @@
 /**
  * @typedef {object} Transfer The resumable upload of the blocks of one file.
  * @property {File} content
+ * @property {string} destinationKey Identifies the user and the namespace or link for which block tokens are valid.
  * @property {number} blockSize
  * @property {(suffix: 'blocks' | 'pages') => string} formatURL
  * @property {AbortSignal} signal
  * @property {(byteCount: number) => void} onProgress
- * @property {object} [headers]
  * @property {BlockClaim[][]} [uploadedBatches] A retry does not send them again.
  */
 
