@@ -73,7 +73,7 @@ A render is limited by its reads: eight threads get a frame in 60 to 110 ms at t
 - **`chmod 0` of a stub** made it unrecognizable for a drive that is not root, and its whole directory unreadable. All tests had run as root. Backing entries now keep the owner's access.
 - **The kernel forgot a node in the middle of a move** by the engine, which crashed the drive (T206). Forgetting now waits for the lock on paths.
 - **A scan is not atomic.** Random operations against a local directory differed in 2 of 40 seeds: a directory was exchanged between the scanner's `stat` and its listing, or between a scan and an install. Sync converges from that, but here an absence without a record is restored, so entries came back or landed in the other directory.
-  A directory move now waits for a running scan, and the engine may not write beneath its paths before the next scan. 80 further seeds passed. The wait ends after 5 s, because a full disk can stall a scan.
+  A directory move now waits for a running scan, and the engine may not write beneath its paths before the next scan. 80 further seeds passed. The wait first ended after 5 s, because a full disk can stall a scan, which was [T214](bugs/T214-directory-move-during-a-long-scan.md).
 - **An edit stayed blocked after a restore** (D11). Its hash had started before the engine knew of the new history, and asked for a revision beyond the journal. That now counts as a revision that is gone.
 - **The default cache filled a small disk** with renders that were already uploaded. Disposable content now takes at most half of the space that is otherwise free.
 

@@ -110,6 +110,8 @@ func (n *namespace) Acquire(ctx context.Context) (*stub.Filesystem, func(), erro
 
 func (n *namespace) IsListed(identity uint64) bool { return n.lastEngine.Load().IsListed(identity) }
 
+func (n *namespace) GetStallError() error { return n.handle.GetStallError() }
+
 func (n *namespace) RecordNewDirectory(identity uint64) {
 	n.lastEngine.Load().RecordNewDirectory(identity)
 }

@@ -202,6 +202,9 @@ func (h *Handle) IsOpen() bool {
 	return h.engine != nil
 }
 
+// GetStallError returns the error on which a write of the state database is blocked, or nil.
+func (h *Handle) GetStallError() error { return h.supervisor.Load().getStallError() }
+
 // GetLastReport returns the latest periodic status without waiting. It may not cover recent changes.
 func (h *Handle) GetLastReport() status.Report {
 	report := h.supervisor.Load().getLastReport()

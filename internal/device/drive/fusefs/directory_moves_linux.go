@@ -1,8 +1,11 @@
 package fusefs
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -11,8 +14,8 @@ import (
 // The engine reads and writes by path. If a process moves a directory meanwhile, the engine takes the entries of one directory for
 // those of another, and restores them or installs stubs there. So a move waits for a scan, and its paths are refused until the next.
 
-// maxScanWait bounds that wait, because a scan can last as long as a full disk stalls the state database.
-const maxScanWait = 5 * time.Second
+// stallPollInterval is how often a waiting move checks whether the scan is blocked on the state database.
+const stallPollInterval = 100 * time.Millisecond
 
 // BeginScan precedes each scan of the engine, before that takes its requests.
 func (t *Tracker) BeginScan() (endScan func()) {
@@ -26,19 +29,28 @@ func (t *Tracker) BeginScan() (endScan func()) {
 }
 
 // excludeScans precedes the rename of source to target. It does nothing unless one of them is a directory.
-func (v *Volume) excludeScans(source, target location) (isDirectoryMove bool, release func()) {
+// It fails if the running scan cannot end, as on a full disk, because the caller holds the kernel's locks of both parents.
+func (v *Volume) excludeScans(ctx context.Context, source, target location) (isDirectoryMove bool, release func(), err error) {
 	isDirectory := func(at location) bool {
 		child := v.filesystem.table.findNode(at.parent, at.name)
 		return child != nil && child.kind == localfs.KindDirectory
 	}
 	if !isDirectory(source) && !isDirectory(target) {
-		return false, func() {}
+		return false, func() {}, nil
 	}
-	select {
-	case v.scanSemaphore <- struct{}{}:
-		return true, func() { <-v.scanSemaphore }
-	case <-time.After(maxScanWait):
-		return true, func() {}
+	for {
+		select {
+		case v.scanSemaphore <- struct{}{}:
+			return true, func() { <-v.scanSemaphore }, nil
+		case <-ctx.Done():
+			return false, nil, ctx.Err()
+		case <-time.After(stallPollInterval):
+		}
+		if err := v.store.GetStallError(); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			return false, nil, err
+		} else if err != nil {
+			return false, nil, remoteError{err}
+		}
 	}
 }
 

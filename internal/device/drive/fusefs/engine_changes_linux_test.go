@@ -25,9 +25,12 @@ type listedStore struct {
 	Store
 	directory string
 	stubs     *stub.Filesystem
+	// stallError is the result of GetStallError.
+	stallError error
 }
 
 func (s listedStore) GetDirectory() string { return s.directory }
+func (s listedStore) GetStallError() error { return s.stallError }
 func (s listedStore) IsReadOnly() bool     { return false }
 func (s listedStore) IsListed(uint64) bool { return true }
 

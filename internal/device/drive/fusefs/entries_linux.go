@@ -270,7 +270,10 @@ func (v *Volume) renameEntry(request *requestContext, source, target location, f
 	if err != nil {
 		return err
 	}
-	isDirectoryMove, allowScans := v.excludeScans(source, target)
+	isDirectoryMove, allowScans, err := v.excludeScans(request, source, target)
+	if err != nil {
+		return err
+	}
 	defer allowScans()
 	v.pathLock.Lock()
 	defer v.pathLock.Unlock()

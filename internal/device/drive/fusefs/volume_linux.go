@@ -30,6 +30,8 @@ type Store interface {
 	WaitForListing(ctx context.Context, request listings.Request) (pendingEntries []listings.Entry, err error)
 	// RecordNewDirectory makes a directory that a process has created count as listed.
 	RecordNewDirectory(identity uint64)
+	// GetStallError returns the error on which a write of the engine's state is blocked, or nil.
+	GetStallError() error
 }
 
 // Volume is one entry of the top directory.
