@@ -662,6 +662,40 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/thumbnail:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: getThumbnail
+      tags: [Files]
+      summary: Get a small, upright version of an image
+      description: >-
+        The source is a JPEG, PNG, GIF, WebP, BMP or TIFF file of at most 64 MiB, whatever its name. Any other or a malformed
+        file gives 400, and one with too many bytes or pixels 413. A client may cache the response, and must revalidate it.
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/file_id"
+        - $ref: "#/components/parameters/revision"
+        - name: size
+          in: query
+          description: The length of the longer edge in pixels, rounded up to 128, 256, 512 or 1024. A smaller image keeps its size.
+          schema: {type: integer, minimum: 0, maximum: 1024, default: 256}
+        - $ref: "#/components/parameters/if_none_match"
+      responses:
+        "200":
+          description: A PNG if the image has transparency, and otherwise a JPEG.
+          headers: {ETag: {schema: {type: string}}}
+          content:
+            image/jpeg: {schema: {type: string, format: binary}}
+            image/png: {schema: {type: string, format: binary}}
+        "304":
+          description: Not modified
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Purged"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/search:
     get:
       operationId: searchNames

@@ -42,7 +42,7 @@ type request struct {
 	// body is sent as the concatenation of its elements.
 	body        [][]byte
 	contentType string
-	// accept is the media type of a successful response. It is empty for JSON.
+	// accept is the media type of a successful response, or several with commas between them. It is empty for JSON.
 	accept string
 	// idempotencyKey is generated for any method other than GET, if it is empty.
 	idempotencyKey string

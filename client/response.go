@@ -12,6 +12,7 @@ import (
 	"mime"
 	"net/http"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -68,7 +69,7 @@ func (e *exchange) checkOrigin(ctx context.Context, response *http.Response) err
 		return e.client.recordProxyRefusal(e.call.getBodySize())
 	case response.StatusCode == http.StatusNoContent && e.call.accept != "":
 		return newForeignResponseError(response, "has no body, expected %s", e.call.accept)
-	case mediaType != expectedType:
+	case !slices.Contains(strings.Split(expectedType, ","), mediaType):
 		return newForeignResponseError(response, "has content type %q, expected %s", mediaType, expectedType)
 	case echoedID == e.requestID:
 		return nil

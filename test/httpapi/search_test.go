@@ -1,11 +1,17 @@
 package httpapi
 
 import (
+	"bytes"
+	"image"
+	"image/png"
+	"math/rand/v2"
 	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
@@ -13,6 +19,7 @@ import (
 func TestSearchAndThumbnails(t *testing.T) {
 	cluster := testcluster.Start(t, localcluster.Options{GatewayCount: 1, Settings: map[string]string{"purge.enabled": "true"}})
 	t.Run("search", func(t *testing.T) { testSearch(t, newAdministrator(t, cluster)) })
+	t.Run("thumbnails", func(t *testing.T) { testThumbnails(t, newAdministrator(t, cluster)) })
 }
 
 // searchPaths follows the pages of one match each.
@@ -50,4 +57,48 @@ func testSearch(t *testing.T, owner *device) {
 
 	owner.send("DELETE", shared+"/members/"+viewer.user, nil).requireStatus(204)
 	require.Empty(t, viewer.searchPaths("c003", ""))
+}
+
+// encodeNoise returns a PNG that is longer than the part of a source that a gateway reads first.
+func encodeNoise(t *testing.T, width, height int) []byte {
+	source := image.NewGray(image.Rect(0, 0, width, height))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(source.Pix)
+	var encoded bytes.Buffer
+	require.NoError(t, png.Encode(&encoded, source))
+	return encoded.Bytes()
+}
+
+func testThumbnails(t *testing.T, owner *device) {
+	id, prefix := owner.createNamespace()
+	viewer := owner.createMember(prefix, "viewer")
+	owner.createFile(prefix, "still.png", encodeNoise(t, 600, 300))
+	owner.send("PUT", prefix+"/files/still.png", encodeNoise(t, 300, 600), "If-Match", formatETag(1)).requireStatus(200)
+	owner.createFile(prefix, "notes/text.png", "not an image")
+
+	namespace, err := api.ParseNamespaceID(id)
+	require.NoError(t, err)
+	for revision, expectedSize := range []image.Point{{64, 128}, {128, 64}} {
+		thumbnail, err := owner.cluster.Admin.GetThumbnail(t.Context(), namespace, client.Query{Path: "still.png", Seq: api.Seq(revision)}, 100)
+		require.NoError(t, err)
+		config, _, err := image.DecodeConfig(bytes.NewReader(thumbnail.Data))
+		require.NoError(t, err)
+		require.Equal(t, expectedSize, image.Pt(config.Width, config.Height))
+		require.Equal(t, "image/jpeg", thumbnail.MediaType)
+	}
+	viewer.send("GET", prefix+"/thumbnail?path=notes/text.png", nil).requireProblem(400, "invalid_request")
+	viewer.send("GET", prefix+"/thumbnail?path=still.png&size=1025", nil).requireProblem(400, "invalid_request")
+	viewer.send("GET", prefix+"/thumbnail?path=notes", nil).requireProblem(404, "not_found")
+
+	path := prefix + "/thumbnail?path=still.png&revision=1"
+	response := viewer.send("GET", path, nil)
+	require.Equal(t, "private, no-cache", response.Header.Get("Cache-Control"))
+	condition := []string{"If-None-Match", response.Header.Get("ETag")}
+	viewer.send("GET", path, nil, condition...).requireStatus(304)
+	owner.send("GET", prefix+"/thumbnail?path=still.png", nil, condition...).requireStatus(200)
+	owner.send("DELETE", prefix+"/members/"+viewer.user, nil).requireStatus(204)
+	owner.send("POST", prefix+"/purge", object{"path": "still.png", "confirm": true}).requireStatus(200)
+	for _, headers := range [][]string{nil, condition} {
+		viewer.send("GET", path, nil, headers...).requireProblem(404, "namespace_not_found")
+		owner.send("GET", path, nil, headers...).requireProblem(410, "purged")
+	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/gateway/thumbnail"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -58,6 +59,7 @@ type Handler struct {
 	metrics  *metrics
 
 	announcements *announcements.Relay
+	thumbnails    *thumbnail.Service
 
 	checkStorage func() error
 	isIsolated   func(shardIndex int) bool
@@ -75,7 +77,7 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	h := &Handler{
 		runtime: config.Runtime, control: config.Control, admin: admin.NewClient(config.Runtime, config.Control), accounts: config.Control.Accounts,
-		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics),
+		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics), thumbnails: thumbnail.NewService(),
 		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
 		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(),

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// The name index takes up to this share of the node's memory, and at least minNameCacheBytes.
+	// The name index takes up to this share of the node's memory, and at least minNameCacheBytes, which hold 10 million names.
 	memoryPerNameCacheByte = 16
-	minNameCacheBytes      = 128 << 20
+	minNameCacheBytes      = 384 << 20
 	// maxQueuedSearches bounds the wait of a search step to seconds.
 	maxQueuedSearches = 1024
 )

@@ -13,11 +13,12 @@ import {describeError} from './errors.js';
 import {compareNames} from './format.js';
 import {createSharedPage} from './links.js';
 import {createNamespaceView} from './namespace.js';
+import {createSearchForm, createSearchView} from './search.js';
 import {createAuthorizationPage, createInvitationPage, createSignInPage, createStandalonePage, restoreReturnRoute} from './sign-in.js';
 import {pollWhileVisible} from './watch.js';
 
 const PUBLIC_PAGES = new Map([['shared', createSharedPage], ['invitation', createInvitationPage], ['sign-in-failed', createSignInPage]]);
-const VIEWS = new Map([['devices', createDevicesView], ['users', createUsersView], ['cluster', createClusterView]]);
+const VIEWS = new Map([['search', createSearchView], ['devices', createDevicesView], ['users', createUsersView], ['cluster', createClusterView]]);
 
 // A list of namespaces reads every shard.
 const SIDEBAR_POLL_INTERVAL_MS = 30_000;
@@ -37,6 +38,7 @@ function createSidebar(namespaces, currentRoute, signal) {
   const toggleMenu = () => { menuButton.ariaExpanded = String(menuButton.ariaExpanded !== 'true'); };
   const menuButton = createButton('Menu', toggleMenu, 'menu', {'aria-expanded': 'false'});
   return createElement('header.sidebar', {}, createToolbar(createBrand(), menuButton), createElement('nav', {'aria-label': 'Main'},
+    createSearchForm(),
     createElement('h2', {}, 'Namespaces'),
     namespaceLinks,
     createButton('+ New namespace', () => openForm('New namespace', [createField('Name', 'name')], 'Create', createNamespace)),

@@ -1,0 +1,103 @@
+package thumbnail
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"image"
+	"image/color"
+	_ "image/gif" // The blank imports register decoders.
+	"io"
+
+	"github.com/bep/imagemeta"
+	_ "golang.org/x/image/bmp"
+	_ "golang.org/x/image/tiff"
+	_ "golang.org/x/image/webp"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+// header describes an encoded image.
+type header struct {
+	image.Config
+	format string
+}
+
+func newFormatProblem(err error) error {
+	if errors.Is(err, image.ErrFormat) {
+		return api.NewProblem(api.CodeInvalidRequest, "the file is not a JPEG, PNG, GIF, WebP, BMP or TIFF image")
+	}
+	return api.NewProblem(api.CodeInvalidRequest, "the image is malformed or of an unsupported variant: %v", err)
+}
+
+// decodeHeader reads a prefix of an image, and allocates nothing for its pixels.
+func decodeHeader(encoded []byte) (decoded header, err error) {
+	decoded.Config, decoded.format, err = image.DecodeConfig(bytes.NewReader(encoded))
+	if err == nil && (decoded.Width <= 0 || decoded.Height <= 0) {
+		err = errors.New("its width or height is 0")
+	}
+	return decoded, err
+}
+
+// estimateBytesPerPixel covers the decoded image and the decoder's temporary copy of it.
+func (h header) estimateBytesPerPixel(encoded []byte) int64 {
+	const imageBytes, coefficientBytes = 8, 4
+	switch {
+	case h.format == "jpeg" && !isSequentialJPEG(encoded):
+		if h.ColorModel == color.CMYKModel {
+			return imageBytes + 4*coefficientBytes
+		}
+		return imageBytes + 3*coefficientBytes
+	case h.format == "tiff" || h.ColorModel == color.RGBA64Model || h.ColorModel == color.NRGBA64Model || h.ColorModel == color.Gray16Model:
+		return 2 * imageBytes
+	default:
+		return imageBytes
+	}
+}
+
+// isSequentialJPEG is false for a progressive image, whose coefficients the decoder keeps, and for irregular markers.
+func isSequentialJPEG(encoded []byte) bool {
+	const baselineFrame, extendedFrame, huffmanTable, quantizationTable, restartInterval, firstApplication, comment = 0xc0, 0xc1, 0xc4, 0xdb, 0xdd, 0xe0, 0xfe
+	for offset := 2; offset+4 <= len(encoded) && encoded[offset] == 0xff; offset += 2 + int(binary.BigEndian.Uint16(encoded[offset+2:])) {
+		marker := encoded[offset+1]
+		if marker != huffmanTable && marker != quantizationTable && marker != restartInterval && (marker < firstApplication || marker > comment) {
+			return marker == baselineFrame || marker == extendedFrame
+		}
+	}
+	return false
+}
+
+// contextReader stops a decoder once ctx ends.
+type contextReader struct {
+	ctx    context.Context
+	reader io.Reader
+}
+
+func (r contextReader) Read(buffer []byte) (int, error) {
+	const maxReadBytes = 512 // A few bytes of a progressive JPEG can stand for a pass over all pixels.
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.reader.Read(buffer[:min(len(buffer), maxReadBytes)])
+}
+
+var metadataFormats = map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG, "tiff": imagemeta.TIFF, "webp": imagemeta.WebP}
+
+// readOrientation returns the EXIF orientation, or 1 if it is absent or malformed, as image viewers do.
+func readOrientation(encoded []byte, format string) int {
+	orientation := 1
+	if metadataFormat, hasMetadata := metadataFormats[format]; hasMetadata {
+		_, _ = imagemeta.Decode(imagemeta.Options{
+			R: bytes.NewReader(encoded), ImageFormat: metadataFormat, Sources: imagemeta.EXIF,
+			ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Namespace == "IFD0" && tag.Tag == "Orientation" },
+			HandleTag: func(tag imagemeta.TagInfo) error {
+				if value, isShort := tag.Value.(uint16); isShort && 1 <= value && value <= 8 {
+					orientation = int(value)
+				}
+				return imagemeta.ErrStopWalking
+			},
+		})
+	}
+	return orientation
+}
