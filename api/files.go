@@ -40,6 +40,8 @@ type FileState struct {
 	// ConflictOf is the original's ID while this entry is an unresolved conflict copy.
 	ConflictOf FileID `json:"conflict_of,omitzero"`
 	Attributes
+	// IsContentPurged reports that an administrator has purged this superseded version, so that reading it gives CodePurged.
+	IsContentPurged bool `json:"content_purged,omitempty"`
 }
 
 // MaxInlineStateBlocks bounds FileState.Blocks, which lets a device fetch many

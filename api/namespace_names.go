@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 )
 
@@ -25,7 +26,7 @@ func ValidateNamespaceName(name string) error {
 
 // SelectByName returns the namespace that name means for the caller. Among several, only the caller's own
 // acts decide: the name means the home namespace, or the one that the caller created, or the one to which the caller
-// committed before joining the others. Otherwise it is ambiguous, because any user can share a namespace
+// committed before joining the others. A rename never takes the name from another namespace. Otherwise it is ambiguous, because any user can share a namespace
 // of any name at any time. The error has CodeUnavailable if the answer depends on a shard that has no quorum.
 func (l NamespaceList) SelectByName(name string) (Namespace, error) {
 	var matches []Namespace
@@ -58,6 +59,10 @@ func (l NamespaceList) SelectByName(name string) (Namespace, error) {
 // takesPrecedence reports whether the caller's acts show that their common name means n and not other.
 func (n Namespace) takesPrecedence(other Namespace) bool {
 	switch {
+	case !n.RenamedAt.IsZero() && !n.RenamedAt.Before(other.getNamingTime()):
+		return false // Another owner may have chosen the name, to receive what is meant for other.
+	case other.RenamedAt.After(n.getNamingTime()) && (n.IsCreator || !n.FirstCommitAt.IsZero() && n.FirstCommitAt.Before(other.RenamedAt)):
+		return true
 	case other.IsCreator:
 		return false
 	case n.IsCreator:
@@ -65,6 +70,14 @@ func (n Namespace) takesPrecedence(other Namespace) bool {
 	default:
 		return !n.FirstCommitAt.IsZero() && n.FirstCommitAt.Before(other.JoinedAt)
 	}
+}
+
+// getNamingTime returns when the caller first had n under its name.
+func (n Namespace) getNamingTime() time.Time {
+	if n.RenamedAt.After(n.JoinedAt) {
+		return n.RenamedAt
+	}
+	return n.JoinedAt
 }
 
 func (n Namespace) checkAvailable() error {

@@ -50,6 +50,10 @@ type Namespace struct {
 	Role      Role        `json:"role"`
 	Seq       Seq         `json:"seq"` // The end of the journal.
 	HistoryID string      `json:"history_id"`
+	// IsArchived reports that the namespace is read-only for every role.
+	IsArchived bool `json:"archived,omitempty"`
+	// RenamedAt is when the namespace got its name. It is zero if that was at its creation.
+	RenamedAt time.Time `json:"renamed_at,omitzero"`
 
 	// The remaining fields are set only in a NamespaceList.
 

@@ -39,6 +39,8 @@ const (
 	CodeBlockLost            Code = "block_lost" // No copy exists, so a retry does not help.
 	CodeUnavailable          Code = "unavailable"
 	CodeStorageFull          Code = "storage_full"
+	CodeQuotaExceeded        Code = "quota_exceeded"
+	CodeNamespaceArchived    Code = "namespace_archived"
 )
 
 var statusByCode = map[Code]int{
@@ -68,7 +70,12 @@ var statusByCode = map[Code]int{
 	CodeBlockLost:            http.StatusInternalServerError,
 	CodeUnavailable:          http.StatusServiceUnavailable,
 	CodeStorageFull:          http.StatusInsufficientStorage,
+	CodeQuotaExceeded:        http.StatusInsufficientStorage,
+	CodeNamespaceArchived:    http.StatusConflict,
 }
+
+// IsOutOfSpace reports whether c refuses new data until an administrator acts. Such a refusal is not recorded under an idempotency key.
+func (c Code) IsOutOfSpace() bool { return c == CodeStorageFull || c == CodeQuotaExceeded }
 
 // Problem is the body of every error response (RFC 9457), and the error type of the SDK.
 type Problem struct {

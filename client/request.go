@@ -257,7 +257,7 @@ func (c *Client) shouldRetry(err error, certificateErrors map[string]error) bool
 func isRetryable(err error) bool {
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		return problem.Status == http.StatusTooManyRequests ||
-			problem.Status >= http.StatusInternalServerError && problem.Code != api.CodeStorageFull && problem.Code != api.CodeBlockLost
+			problem.Status >= http.StatusInternalServerError && !problem.Code.IsOutOfSpace() && problem.Code != api.CodeBlockLost
 	}
 	return !isUntrusted(err) && !errors.Is(err, ErrProxySettings)
 }

@@ -38,6 +38,7 @@ func NewChange(change *api.Change) *Change {
 
 		SupersededRevision: uint64(change.SupersededRevision),
 		SupersededFileId:   uint64(change.SupersededFileID),
+		ContentPurged:      change.IsContentPurged,
 	}
 	if !change.ContentID.IsZero() {
 		compact.ContentId = change.ContentID[:]
@@ -54,12 +55,13 @@ func (c *Change) ToAPI() (change api.Change, err error) {
 		SupersededRevision: api.Seq(c.SupersededRevision),
 		SupersededFileID:   api.FileID(c.SupersededFileId),
 		FileState: api.FileState{
-			FileID:     api.FileID(c.FileId),
-			ParentID:   api.FileID(c.ParentId),
-			Path:       c.Path,
-			Kind:       api.Kind(c.Kind),
-			Size:       c.Size,
-			ConflictOf: api.FileID(c.ConflictOf),
+			FileID:          api.FileID(c.FileId),
+			ParentID:        api.FileID(c.ParentId),
+			Path:            c.Path,
+			Kind:            api.Kind(c.Kind),
+			Size:            c.Size,
+			IsContentPurged: c.ContentPurged,
+			ConflictOf:      api.FileID(c.ConflictOf),
 			Attributes: api.Attributes{
 				ModifiedTime: DecodeTime(c.MtimeSeconds, c.MtimeNanos),
 				IsExecutable: c.Executable,

@@ -118,6 +118,7 @@ type Change struct {
 	OldPath            string `protobuf:"bytes,14,opt,name=old_path,json=oldPath,proto3" json:"old_path,omitempty"`
 	SupersededRevision uint64 `protobuf:"varint,15,opt,name=superseded_revision,json=supersededRevision,proto3" json:"superseded_revision,omitempty"`
 	SupersededFileId   uint64 `protobuf:"varint,16,opt,name=superseded_file_id,json=supersededFileId,proto3" json:"superseded_file_id,omitempty"`
+	ContentPurged      bool   `protobuf:"varint,17,opt,name=content_purged,json=contentPurged,proto3" json:"content_purged,omitempty"` // Never set in a journal.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -264,6 +265,13 @@ func (x *Change) GetSupersededFileId() uint64 {
 	return 0
 }
 
+func (x *Change) GetContentPurged() bool {
+	if x != nil {
+		return x.ContentPurged
+	}
+	return false
+}
+
 // Listing is the compact form of api.Listing.
 type Listing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +352,7 @@ const file_api_wire_wire_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06device\x18\x03 \x01(\tR\x06device\x12$\n" +
 	"\x0etime_unix_nano\x18\x04 \x01(\x10R\ftimeUnixNano\x121\n" +
-	"\achanges\x18\x05 \x03(\v2\x17.tessera.wire.v1.ChangeR\achanges\"\xda\x03\n" +
+	"\achanges\x18\x05 \x03(\v2\x17.tessera.wire.v1.ChangeR\achanges\"\x81\x04\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
@@ -367,7 +375,8 @@ const file_api_wire_wire_proto_rawDesc = "" +
 	"\x06target\x18\r \x01(\tR\x06target\x12\x19\n" +
 	"\bold_path\x18\x0e \x01(\tR\aoldPath\x12/\n" +
 	"\x13superseded_revision\x18\x0f \x01(\x04R\x12supersededRevision\x12,\n" +
-	"\x12superseded_file_id\x18\x10 \x01(\x04R\x10supersededFileId\"x\n" +
+	"\x12superseded_file_id\x18\x10 \x01(\x04R\x10supersededFileId\x12%\n" +
+	"\x0econtent_purged\x18\x11 \x01(\bR\rcontentPurged\"x\n" +
 	"\aListing\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +

@@ -4,6 +4,8 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/client"
 )
 
 func init() {
@@ -26,14 +28,18 @@ func init() {
 		Short:   "Release a lock",
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
-		RunE: withLocalOrRemote(func(command *cobra.Command, target remote) error {
+		RunE: withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+			target, err := resolveAdministered(command.Context(), sdk, arguments[0], resolveLocalOrRemote)
+			if err != nil {
+				return err
+			}
 			if err := target.sdk.Unlock(command.Context(), target.namespace.ID, target.path, isForced); err != nil {
 				return err
 			}
 			return printResult(map[string]string{"path": target.path}, "Unlocked %s.", target.path)
 		}),
 	}
-	unlockCommand.Flags().BoolVar(&isForced, "force", false, "as an owner, break another user's lock; this is recorded")
+	unlockCommand.Flags().BoolVar(&isForced, "force", false, "as an owner or administrator, break another user's lock; this is recorded")
 	rootCommand.AddCommand(lockCommand, unlockCommand, &cobra.Command{
 		Use:     "locks NAMESPACE",
 		Short:   "List locked files and their holders",

@@ -37,12 +37,19 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return printFiles(revisions, "CHANGE", func(file api.FileInfo) string { return fmt.Sprintf("%s %s", file.Op, file.Path) })
+			return printFiles(revisions, "CHANGE", describeRevision)
 		}),
 	}
 	command.Flags().Uint64Var(&limit, "limit", 100, "number of commits or revisions to show; without it, a file shows all")
 	command.Flags().Uint64Var(&fileID, "file-id", 0, "show the file with this `ID`, even if it is deleted; REMOTE is then NAMESPACE:")
 	rootCommand.AddCommand(command)
+}
+
+func describeRevision(file api.FileInfo) string {
+	if file.IsContentPurged {
+		return fmt.Sprintf("%s %s (content purged)", file.Op, file.Path)
+	}
+	return fmt.Sprintf("%s %s", file.Op, file.Path)
 }
 
 // listRevisions returns the newest limit revisions of the file with fileID or, if that is 0, at target.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,29 +14,37 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newParentCommand("namespace", "Create and list namespaces", groupSharing,
+	command := newParentCommand("namespace", "Create, list and administer namespaces", groupSharing,
 		&cobra.Command{Use: "create NAME", Short: "Create a namespace that you own", Args: cobra.ExactArgs(1), RunE: withClient(createNamespace)},
-		&cobra.Command{Use: "list", Short: "List your namespaces", Args: cobra.NoArgs, RunE: withClient(printNamespaces)},
+		newNamespaceListCommand(),
 		&cobra.Command{Use: "members NAMESPACE", Short: "List the members of a namespace", Args: cobra.ExactArgs(1), RunE: withNamespace(printMembers)},
-	))
+	)
+	command.AddCommand(newNamespaceUpdateCommands()...)
+	rootCommand.AddCommand(command)
 }
 
-// createNamespace refuses a name that the user's commands could not resolve afterwards.
-func createNamespace(command *cobra.Command, sdk *client.Client, arguments []string) error {
-	name := arguments[0]
+// checkNewName refuses a name that the user's commands could not resolve afterwards. id is 0 for a new namespace.
+func checkNewName(ctx context.Context, sdk *client.Client, name string, id api.NamespaceID) error {
 	if strings.Contains(name, ":") {
 		return newUsageError("name %q contains a colon, which is the separator in NAMESPACE:PATH", name)
 	}
-	list, err := sdk.ListAvailableNamespaces(command.Context())
+	list, err := sdk.ListAvailableNamespaces(ctx)
 	if err != nil {
 		return err
 	}
 	for _, existing := range list.Namespaces {
-		if existing.Name == name {
+		if existing.Name == name && existing.ID != id {
 			return fmt.Errorf("you are already a member of a namespace named %q, with ID %s", name, existing.ID)
 		}
 	}
-	namespace, err := sdk.CreateNamespace(command.Context(), name)
+	return nil
+}
+
+func createNamespace(command *cobra.Command, sdk *client.Client, arguments []string) error {
+	if err := checkNewName(command.Context(), sdk, arguments[0], 0); err != nil {
+		return err
+	}
+	namespace, err := sdk.CreateNamespace(command.Context(), arguments[0])
 	if err != nil {
 		return err
 	}
@@ -50,7 +59,7 @@ func printNamespaces(command *cobra.Command, sdk *client.Client, _ []string) err
 	err = printReport(list.Namespaces, func(output io.Writer) {
 		writeRow(output, "ID", "ROLE", "SEQ", "NAME")
 		for _, namespace := range list.Namespaces {
-			writeRow(output, namespace.ID, namespace.Role, namespace.Seq, namespace.Name+formatNameNote(list, namespace))
+			writeRow(output, namespace.ID, namespace.Role, namespace.Seq, namespace.Name+formatArchiveNote(namespace.IsArchived)+formatNameNote(list, namespace))
 		}
 	})
 	if err == nil && list.IsStale {

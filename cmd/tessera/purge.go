@@ -3,46 +3,92 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 )
 
+type purgeFlags struct {
+	isConfirmed, isSuperseded, isDryRun, isWholeNamespace bool
+	olderThan                                             string
+	fileID                                                uint64
+}
+
 func init() {
-	var isConfirmed bool
-	var fileID uint64
+	var flags purgeFlags
 	command := &cobra.Command{
-		Use:   "purge (REMOTE | NAMESPACE: --file-id ID) --yes",
-		Short: "Irreversibly erase every revision of a file",
+		Use:   "purge (REMOTE | NAMESPACE: --file-id ID) [--superseded --older-than DURATION [--dry-run]] --yes",
+		Short: "Irreversibly erase every revision of a file, or superseded versions",
 		Long: `Erase every revision of a file, leaving a tombstone at each seq. Garbage collection erases
 its blocks after gc.grace_period and gc.trash_period, by default within five days.
 It requires an administrator and the setting purge.enabled.
 
 If several files have had the path, the command lists their IDs and erases nothing.
-"tessera log NAMESPACE: --file-id ID" shows the history of each.`,
+"tessera log NAMESPACE: --file-id ID" shows the history of each.
+
+With --superseded, REMOTE may also be a directory. The command then erases only the content that a
+later save replaced at least DURATION ago. It keeps the last version of every file, even of a
+deleted one, and what an open conflict needs. --dry-run lists the versions and erases nothing.`,
 		GroupID: groupOperation,
 		Args:    cobra.ExactArgs(1),
-		RunE: withRemote(0, func(command *cobra.Command, target remote, arguments []string) error {
-			if (target.path == "") == (fileID == 0) {
-				return newUsageError("REMOTE is %q and --file-id is %d; expected either a path or a file ID", arguments[0], fileID)
-			}
-			if !isConfirmed {
-				return newUsageError("a purge cannot be undone; pass --yes to confirm")
-			}
-			if fileID == 0 {
-				return purgePath(command.Context(), target)
-			}
-			result, err := target.sdk.PurgeByID(command.Context(), target.namespace.ID, api.FileID(fileID))
+		RunE: withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+			target, err := resolveAdministered(command.Context(), sdk, arguments[0], resolveRemote)
 			if err != nil {
 				return err
 			}
-			return printResult(result, "Purged file ID %d at seq %d.", fileID, result.Revision)
+			if flags.isSuperseded {
+				return flags.runSupersededPurge(command.Context(), target, arguments[0])
+			}
+			return flags.runFilePurge(command.Context(), target, arguments[0])
 		}),
 	}
-	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the purge")
-	command.Flags().Uint64Var(&fileID, "file-id", 0, "purge the file with this `ID`, even if it is deleted")
+	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm the purge")
+	command.Flags().Uint64Var(&flags.fileID, "file-id", 0, "purge the file with this `ID`, even if it is deleted")
+	command.Flags().BoolVar(&flags.isSuperseded, "superseded", false, "erase only superseded versions")
+	command.Flags().StringVar(&flags.olderThan, "older-than", "", "the `DURATION` for which a version must have been superseded, such as 90d")
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "list the superseded versions, and erase nothing")
+	command.Flags().BoolVar(&flags.isWholeNamespace, wholeNamespaceFlag, false, "with --superseded, accept NAMESPACE: with an empty path")
 	rootCommand.AddCommand(command)
+}
+
+var errPurgeUnconfirmed = newUsageError("a purge cannot be undone; pass --yes to confirm")
+
+func (f purgeFlags) runSupersededPurge(ctx context.Context, target remote, argument string) error {
+	olderThan, err := parseDuration(f.olderThan)
+	isWhole := target.path == "" && f.fileID == 0
+	switch {
+	case err != nil || olderThan < 0:
+		return newUsageError("--older-than is %q, expected a duration such as 90d or 12h", f.olderThan)
+	case target.path != "" && f.fileID != 0 || f.isWholeNamespace && !isWhole:
+		return newUsageError("REMOTE is %q; expected only one of a path, --file-id and --%s", argument, wholeNamespaceFlag)
+	case f.isDryRun:
+	case isWhole && strings.Contains(argument, ":") && !f.isWholeNamespace: // An unset shell variable also gives an empty path.
+		return newUsageError("%q has no path; pass --%s, or omit the colon, to purge in the whole namespace", argument, wholeNamespaceFlag)
+	case !f.isConfirmed:
+		return errPurgeUnconfirmed
+	}
+	return purgeSuperseded(ctx, target, client.SupersededPurge{Path: target.path, FileID: api.FileID(f.fileID), OlderThan: olderThan, IsDryRun: f.isDryRun})
+}
+
+func (f purgeFlags) runFilePurge(ctx context.Context, target remote, argument string) error {
+	switch {
+	case f.isDryRun || f.olderThan != "" || f.isWholeNamespace:
+		return newUsageError("--older-than, --dry-run and --%s require --superseded", wholeNamespaceFlag)
+	case (target.path == "") == (f.fileID == 0):
+		return newUsageError("REMOTE is %q and --file-id is %d; expected either a path or a file ID", argument, f.fileID)
+	case !f.isConfirmed:
+		return errPurgeUnconfirmed
+	case f.fileID == 0:
+		return purgePath(ctx, target)
+	}
+	result, err := target.sdk.PurgeByID(ctx, target.namespace.ID, api.FileID(f.fileID))
+	if err != nil {
+		return err
+	}
+	return printResult(result, "Purged file ID %d at seq %d.", f.fileID, result.Revision)
 }
 
 func purgePath(ctx context.Context, target remote) error {

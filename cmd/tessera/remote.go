@@ -33,9 +33,43 @@ func resolveRemote(ctx context.Context, sdk *client.Client, argument string) (re
 	if api.GetCode(err) == api.CodeNamespaceNotFound && name == argument && strings.ContainsAny(name, "./") {
 		err = fmt.Errorf("%w; a remote path has the form NAMESPACE:PATH", err)
 	}
-	target := remote{sdk: sdk, namespace: namespace, path: strings.Trim(remotePath, "/"), isDirectorySyntax: remotePath == "" || strings.HasSuffix(remotePath, "/")}
-	if err == nil && target.path != "" {
+	if err != nil {
+		return remote{}, err
+	}
+	return newRemote(sdk, namespace, remotePath)
+}
+
+func newRemote(sdk *client.Client, namespace api.Namespace, remotePath string) (target remote, err error) {
+	target = remote{sdk: sdk, namespace: namespace, path: strings.Trim(remotePath, "/"), isDirectorySyntax: remotePath == "" || strings.HasSuffix(remotePath, "/")}
+	if target.path != "" {
 		err = api.ValidatePath(target.path)
+	}
+	return target, err
+}
+
+type remoteResolver func(ctx context.Context, sdk *client.Client, argument string) (remote, error)
+
+// resolveAdministered is resolve that, for an administrator, also finds a namespace of other users.
+func resolveAdministered(ctx context.Context, sdk *client.Client, argument string, resolve remoteResolver) (remote, error) {
+	target, err := resolve(ctx, sdk, argument)
+	if api.GetCode(err) != api.CodeNamespaceNotFound {
+		return target, err
+	}
+	name, remotePath, _ := strings.Cut(argument, ":")
+	namespace, anyError := sdk.ResolveAnyNamespace(ctx, name)
+	if api.GetCode(anyError) == api.CodeNamespaceNotFound {
+		return target, err
+	} else if anyError != nil {
+		return target, anyError
+	}
+	return newRemote(sdk, namespace, remotePath)
+}
+
+// resolveWholeNamespace is resolveAdministered for an argument without a path.
+func resolveWholeNamespace(ctx context.Context, sdk *client.Client, commandName, argument string) (remote, error) {
+	target, err := resolveAdministered(ctx, sdk, argument, resolveRemote)
+	if err == nil && target.path != "" {
+		err = newUsageError("%s applies to a whole namespace, but %q has a path", commandName, argument)
 	}
 	return target, err
 }
@@ -118,11 +152,12 @@ func withLocalOrRemote(run func(command *cobra.Command, target remote) error) fu
 	})
 }
 
-// withNamespace is withRemote for a first argument that must name a whole namespace.
+// withNamespace passes the first argument to resolveWholeNamespace.
 func withNamespace(run func(command *cobra.Command, target remote, arguments []string) error) func(*cobra.Command, []string) error {
-	return withRemote(0, func(command *cobra.Command, target remote, arguments []string) error {
-		if target.path != "" {
-			return newUsageError("%s applies to a whole namespace, but %q has a path", command.Name(), arguments[0])
+	return withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+		target, err := resolveWholeNamespace(command.Context(), sdk, command.Name(), arguments[0])
+		if err != nil {
+			return err
 		}
 		return run(command, target, arguments)
 	})

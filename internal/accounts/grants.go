@@ -28,10 +28,15 @@ const (
 	// Added in version 4.
 	GrantRole GrantKind = "role" // Namespace, User, StartUnixNano, Role, Version: each role above Role that the membership had before role version Version
 	GrantFile GrantKind = "file" // Namespace, FileID, Version, StartUnixNano: a purged file, with its last revision and the time of that
+	// GrantVersions has Namespace, ID and StartUnixNano: the purged_versions of a shard's revocation in base64, and its cutoff.
+	GrantVersions GrantKind = "versions"
 
 	GrantInvitation GrantKind = "invitation" // User, ID, StartUnixNano: a used or replaced invitation, with the hash of its code and its expiry time
 	GrantIdentity   GrantKind = "identity"   // User, ID, StartUnixNano: the link to the OIDCIdentity with that hash
 )
+
+// IsPurge reports whether the repetition of a grant of this kind destroys data.
+func (k GrantKind) IsPurge() bool { return k == GrantFile || k == GrantVersions }
 
 // Grant identifies one period of access. Access that is given again is another Grant,
 // so the revocation of a Grant can be repeated at any time, in any history.

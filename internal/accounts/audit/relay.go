@@ -133,6 +133,10 @@ func convertRecord(record *journalpb.AuditRecord) *accounts.AuditEvent {
 		} else {
 			event.Action, event.Detail = "namespace.share", member.User+" as "+cmp.Or(record.Result.Role, member.Role)
 		}
+	case *journalpb.Command_UpdateNamespace:
+		event.Action, event.Detail = describeUpdate(action.UpdateNamespace, record.Result.PreviousName)
+	case *journalpb.Command_PurgeSuperseded:
+		event.Action, event.Detail = "file.purge_superseded", describeSupersededPurge(record)
 	case *journalpb.Command_ReleaseLock:
 		event.Action, event.Detail = "lock.break", "held by "+record.Result.Lock.User
 		event.Target += ":" + action.ReleaseLock.Path

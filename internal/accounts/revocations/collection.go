@@ -91,7 +91,7 @@ func (c *collection) addAnswer(holder *clustermap.Node, grants []accounts.Grant)
 	var accepted []accounts.Grant
 	for _, grant := range grants {
 		if !c.log.store.containsGrant(grant) {
-			if grant.Kind == accounts.GrantFile && holder.Role == clustermap.RoleStorage && cmp.Or(c.unconfirmedPurges[grant], holder.ID) == holder.ID {
+			if grant.Kind.IsPurge() && holder.Role == clustermap.RoleStorage && cmp.Or(c.unconfirmedPurges[grant], holder.ID) == holder.ID {
 				c.unconfirmedPurges[grant] = holder.ID
 				continue
 			}

@@ -2,6 +2,7 @@ package revocations
 
 import (
 	"context"
+	"encoding/base64"
 	"maps"
 	"slices"
 	"sync"
@@ -71,7 +72,7 @@ func (l *Log) replayGrants(ctx context.Context, grants []accounts.Grant, reportP
 	grantsByShard, pendingShards := map[int][]accounts.Grant{}, map[int]bool{}
 	var accountGrants []accounts.Grant
 	for _, grant := range grants {
-		if grant.Kind == accounts.GrantMembership || grant.Kind == accounts.GrantRole || grant.Kind == accounts.GrantFile {
+		if grant.Kind == accounts.GrantMembership || grant.Kind == accounts.GrantRole || grant.Kind.IsPurge() {
 			shardIndex := l.shards.GetRoutes().FindBase(l.shards.GetShard(api.NamespaceID(grant.Namespace))) // A split does not change it.
 			grantsByShard[shardIndex], pendingShards[shardIndex] = append(grantsByShard[shardIndex], grant), true
 		} else {
@@ -141,6 +142,8 @@ func (l *Log) revokeGrant(ctx context.Context, grant accounts.Grant, revoke func
 func ConvertShardRevocation(namespace uint64, revocation *shard.Revocation) accounts.Grant {
 	grant := accounts.Grant{Kind: accounts.GrantMembership, Namespace: namespace, User: revocation.User, StartUnixNano: revocation.JoinUnixNano}
 	switch {
+	case len(revocation.PurgedVersions) > 0:
+		grant.Kind, grant.ID, grant.StartUnixNano = accounts.GrantVersions, base64.RawStdEncoding.EncodeToString(revocation.PurgedVersions), revocation.RevisionUnixNano
 	case revocation.FileId != 0:
 		grant.Kind, grant.FileID, grant.Version, grant.StartUnixNano = accounts.GrantFile, revocation.FileId, revocation.Revision, revocation.RevisionUnixNano
 	case revocation.Role != "":
@@ -156,6 +159,13 @@ func (l *Log) repeatInShard(ctx context.Context, grant accounts.Grant) error {
 	revocation := &shard.Revocation{User: grant.User, JoinUnixNano: grant.StartUnixNano, Role: string(grant.Role), RoleVersion: grant.Version}
 	if grant.Kind == accounts.GrantFile {
 		revocation = &shard.Revocation{FileId: grant.FileID, Revision: grant.Version, RevisionUnixNano: grant.StartUnixNano}
+	}
+	if grant.Kind == accounts.GrantVersions {
+		packed, err := base64.RawStdEncoding.DecodeString(grant.ID)
+		if err != nil {
+			return api.NewProblem(api.CodeInvalidState, "decode the purged versions: %v", err)
+		}
+		revocation = &shard.Revocation{PurgedVersions: packed, RevisionUnixNano: grant.StartUnixNano}
 	}
 	return l.shards.ReplayRevocation(ctx, api.NamespaceID(grant.Namespace), revocation)
 }

@@ -59,7 +59,7 @@ func openStore(path string, maxCountPerKind int) (*store, error) {
 		var decoded record
 		if lineError := json.Unmarshal(line, &decoded); lineError != nil {
 			err = lineError
-		} else if decoded.Revoked.Kind == accounts.GrantFile && decoded.Digest != computeDigest(decoded.Revoked) {
+		} else if decoded.Revoked.Kind.IsPurge() && decoded.Digest != computeDigest(decoded.Revoked) {
 			err = fmt.Errorf("the purge in the line %q does not have its digest", line)
 		} else {
 			s.addRecord(decoded)
@@ -192,7 +192,7 @@ func (s *store) appendRecords(records []record) error {
 
 func encodeRecords(records []record) (content []byte) {
 	for _, line := range records {
-		if line.Revoked.Kind == accounts.GrantFile {
+		if line.Revoked.Kind.IsPurge() {
 			line.Digest = computeDigest(line.Revoked)
 		}
 		encoded, _ := json.Marshal(line) // Strings and integers always encode.

@@ -105,7 +105,7 @@ func (c *catalog) setMembers(members []api.Namespace) {
 			}
 			c.namespaces[info.ID] = c.drive.addNamespace(info)
 		}
-		c.namespaces[info.ID].isReadOnly.Store(info.Role == api.RoleViewer)
+		c.namespaces[info.ID].isReadOnly.Store(info.Role == api.RoleViewer || info.IsArchived)
 	}
 	for _, info := range c.members {
 		if _, isMember := slices.BinarySearchFunc(members, info.ID, compareID); !isMember {

@@ -116,11 +116,25 @@ func (s *Service) ReadHead(ctx context.Context, scope shard.Scope) (shard.Head, 
 
 // RequireEditor checks the role for a request that does not otherwise reach the shard.
 func (s *Service) RequireEditor(ctx context.Context, scope shard.Scope) error {
-	head, err := s.ReadHead(ctx, scope)
-	if err == nil && head.Role == api.RoleViewer {
-		return api.NewProblem(api.CodeForbidden, "user %q is a viewer of namespace %s and cannot write to it", scope.User, scope.Namespace)
+	_, err := s.readEditorHead(ctx, scope)
+	return err
+}
+
+// RequireWritable is RequireEditor that also refuses an archived namespace, so that a device uploads nothing to it.
+func (s *Service) RequireWritable(ctx context.Context, scope shard.Scope) error {
+	head, err := s.readEditorHead(ctx, scope)
+	if err == nil && head.IsArchived {
+		return api.NewArchivedProblem(scope.Namespace)
 	}
 	return err
+}
+
+func (s *Service) readEditorHead(ctx context.Context, scope shard.Scope) (shard.Head, error) {
+	head, err := s.ReadHead(ctx, scope)
+	if err == nil && head.Role == api.RoleViewer {
+		err = api.NewProblem(api.CodeForbidden, "user %q is a viewer of namespace %s and cannot write to it", scope.User, scope.Namespace)
+	}
+	return head, err
 }
 
 // ForgetEditor makes the next upload of user check the role again, without waiting for the feed.

@@ -21,7 +21,7 @@ func init() {
 }
 
 func (h fileEndpoints) uploadBlocks(ctx context.Context, call *call) error {
-	if err := h.files.RequireEditor(ctx, call.scope); err != nil {
+	if err := h.files.RequireWritable(ctx, call.scope); err != nil {
 		return err
 	}
 	if _, err := matchContentType(call.request.Header, api.MediaTypeBlocks); err != nil {

@@ -45,6 +45,8 @@ type endpoint struct {
 	hasNoBody bool
 	// handle writes the response or returns an error; see convertError.
 	handle func(h *Handler, ctx context.Context, call *call) error
+	// isAdministrable lets an administrator call an endpoint of a namespace without the role; see shard.Scope.IsAdministrator.
+	isAdministrable bool
 	// isLongRunning disables progressTimeout.
 	isLongRunning bool
 	// isUnlimited exempts the endpoint from admission control.
@@ -198,6 +200,7 @@ func (h *Handler) runHandler(ctx context.Context, route *endpoint, call *call) e
 		if err := h.resolveScope(ctx, call, call.namespace); err != nil {
 			return err
 		}
+		call.scope.IsAdministrator = route.isAdministrable && call.identity.IsAdministrator && h.shards.GetClusterVersion() >= api.AdministrationClusterVersion
 	}
 	if method := call.request.Method; method != http.MethodGet && method != http.MethodHead && !route.isDetached {
 		if err := call.checkClientIsWaiting(); err != nil {

@@ -71,6 +71,9 @@ type Handler struct {
 	members     knownMembers
 	detached    *detachedRequests
 	grantIssuer atomic.Pointer[cachedIssuer]
+
+	// measurementSlots has an element for each running usage request.
+	measurementSlots chan struct{}
 }
 
 // NewHandler returns the handler of all endpoints. The caller must run the server that Channels returns.
@@ -81,7 +84,8 @@ func NewHandler(config Config) *Handler {
 		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
 		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(),
-		detached: newDetachedRequests(), announcements: config.Announcements,
+		measurementSlots: make(chan struct{}, maxConcurrentMeasurements),
+		detached:         newDetachedRequests(), announcements: config.Announcements,
 	}
 	h.channels, h.mux = channel.NewServer(h, channel.Config{
 		Buffers: config.Buffers, Admission: config.Admission, NewCommitHandler: h.newChannelCommits, IsInStorm: config.IsInStorm,

@@ -9,9 +9,9 @@ import (
 )
 
 func init() {
-	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/locks", handle: bindHandler(fileEndpoints.listLocks)})
+	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/locks", handle: bindHandler(fileEndpoints.listLocks), isAdministrable: true})
 	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/locks/{path...}", parameters: []string{"file_id"}, hasNoBody: true, handle: bindHandler(fileEndpoints.acquireLock)})
-	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/locks/{path...}", parameters: []string{"force", "file_id", "holder", "time"}, handle: bindHandler(fileEndpoints.releaseLock)})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/locks/{path...}", parameters: []string{"force", "file_id", "holder", "time"}, handle: bindHandler(fileEndpoints.releaseLock), isAdministrable: true})
 }
 
 func (h fileEndpoints) listLocks(ctx context.Context, call *call) error {

@@ -18,9 +18,9 @@ func init() {
 	registerEndpoint(endpoint{pattern: "GET /v1/namespaces", parameters: []string{"partial"}, handle: bindHandler(namespaceEndpoints.listNamespaces)})
 	registerEndpoint(endpoint{pattern: "POST /v1/namespaces", handle: bindHandler(namespaceEndpoints.createNamespace)})
 	registerEndpoint(endpoint{pattern: "GET " + namespacePath, handle: bindHandler(namespaceEndpoints.getNamespace)})
-	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/members", handle: bindHandler(namespaceEndpoints.listMembers)})
-	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/members/{user}", handle: bindHandler(namespaceEndpoints.setMember)})
-	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/members/{user}", handle: bindHandler(namespaceEndpoints.removeMember)})
+	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/members", handle: bindHandler(namespaceEndpoints.listMembers), isAdministrable: true})
+	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/members/{user}", handle: bindHandler(namespaceEndpoints.setMember), isAdministrable: true})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/members/{user}", handle: bindHandler(namespaceEndpoints.removeMember), isAdministrable: true})
 }
 
 func newScope(identity accounts.Identity, namespace api.NamespaceID) shard.Scope {

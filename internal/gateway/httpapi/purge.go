@@ -9,7 +9,9 @@ import (
 )
 
 // PurgeEnabled is off by default because a purge is the only operation that destroys acknowledged revisions.
-var PurgeEnabled = settings.Bool("purge.enabled", false, "Whether administrators can irreversibly erase every revision of a file.")
+var PurgeEnabled = settings.Bool("purge.enabled", false, "Whether administrators can irreversibly erase every revision of a file, or its superseded versions.")
+
+var errPurgeDisabled = api.NewProblem(api.CodeForbidden, "purging is disabled; the cluster setting purge.enabled is false")
 
 func init() {
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/purge", access: accessAdministrator, handle: bindHandler(fileEndpoints.purgeFile)})
@@ -43,7 +45,7 @@ func (h fileEndpoints) executePurge(ctx context.Context, call *call, request api
 	case !PurgeEnabled.Get(h.runtime.Settings):
 		result, isRetry, err := h.shards.FindRecordedPurge(ctx, call.scope, call.getIdempotencyKey(), request.Path, request.FileID)
 		if err == nil && !isRetry {
-			err = api.NewProblem(api.CodeForbidden, "purging is disabled; the cluster setting purge.enabled is false")
+			err = errPurgeDisabled
 		}
 		return result, err
 	case !request.IsConfirmed:

@@ -44,7 +44,7 @@ func (c *call) authorize(ctx context.Context) (identity accounts.Identity, err e
 	if err == nil && identity.IsBackup && c.access != accessBackup && !isConnectionRequest(c.request) {
 		return identity, api.NewProblem(api.CodeForbidden, "device %q is a backup device, which can only read backups", identity.DeviceName)
 	}
-	if err == nil && (c.access == accessAdministrator && !identity.IsAdministrator || c.access == accessBackup && !identity.CanBackUp) {
+	if err == nil && ((c.access == accessAdministrator || c.scope.IsAdministrator) && !identity.IsAdministrator || c.access == accessBackup && !identity.CanBackUp) {
 		err = api.NewProblem(api.CodeForbidden, "user %q is not an administrator", identity.User)
 	}
 	return identity, err

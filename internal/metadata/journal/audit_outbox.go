@@ -13,7 +13,7 @@ const maxListedAuditRecords = 256
 // isAudited reports whether the accepted command belongs in the audit log.
 func (t *transaction) isAudited() bool {
 	switch t.command.Action.(type) {
-	case *journalpb.Command_SetMember, *journalpb.Command_Purge:
+	case *journalpb.Command_SetMember, *journalpb.Command_Purge, *journalpb.Command_PurgeSuperseded, *journalpb.Command_UpdateNamespace:
 		return !t.isRepeatedPurge && (!t.isRedundantRemoval || !t.command.GetSetMember().GetOmitsRedundantAudit())
 	case *journalpb.Command_ReleaseLock:
 		return t.result.Lock != nil && t.result.Lock.User != t.command.User

@@ -24,6 +24,7 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 	hasBlocks := false
 	for index, step := range commit.Operations {
 		target, reason := t.executeMarkedOperation(step)
+		reason = cmp.Or(reason, t.quotaRefusal)
 		if reason == nil && target.isDirectory() {
 			t.lastDirectory = resolvedDirectory{}
 		}

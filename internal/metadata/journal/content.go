@@ -111,7 +111,9 @@ func (t *transaction) storePagedContent(contentID []byte, content *journalpb.Pag
 // adjustContentReferences adds delta, which is 1 or -1, to the counts that file contributes to.
 func (t *transaction) adjustContentReferences(file *node, delta int) {
 	if !isPaged(file) {
-		t.adjustBlockReferences(file.Blocks, delta)
+		if t.adjustBlockReferences(file.Blocks, delta); delta > 0 {
+			t.countBlocks(file.Blocks)
+		}
 		return
 	}
 	content := t.getPagedContent(file.ContentId)
@@ -139,8 +141,8 @@ func (t *transaction) replaceContent(target, source *node) {
 
 // addSource records that the commit needs pins for the blocks of source.
 func (t *transaction) addSource(source *node) *refusal {
-	if source.Size == 0 {
-		return nil
+	if reason := checkContentNotPurged(source); reason != nil || source.Size == 0 {
+		return reason
 	}
 	content := t.getContent(source)
 	t.sources = append(t.sources, content)

@@ -75,6 +75,9 @@ func (s *revisionSearch) scanRevisions(lower, upper []byte, limit int, answer *j
 
 // findMatches returns the distinct requested blocks of revision.
 func (s *revisionSearch) findMatches(revision *node) []block.Hash {
+	if revision.IsContentPurged {
+		return nil
+	}
 	matches := s.filterBlocks(revision.Blocks)
 	if isPaged(revision) {
 		pageHashes := journalpb.UnpackHashes(s.getPagedContent(revision.ContentId).GetPageHashes())

@@ -57,7 +57,7 @@ func (t *transaction) recordResult() {
 		return
 	}
 	if reason := t.result.Refusal; reason != nil {
-		if code := api.Code(reason.Code); code == CodeStalePins || code == CodeStaleRole || code == api.CodeMissingBlocks {
+		if code := api.Code(reason.Code); code == CodeStalePins || code == CodeStaleRole || code == api.CodeMissingBlocks || code == api.CodeQuotaExceeded {
 			return
 		}
 		// The wording may differ between releases, while the state of replicas must not.

@@ -146,8 +146,8 @@ func (t *transaction) releaseLock(path string, isForced bool, expected *journalp
 		op = api.ChangeUnlock
 	case !isForced:
 		return newLockedRefusal(lock)
-	case t.getRole(t.command.User) != api.RoleOwner:
-		return newRefusal(api.CodeForbidden, "only an owner may break the lock of user %q", lock.User)
+	case !t.command.IsAdministrator && t.getRole(t.command.User) != api.RoleOwner:
+		return newRefusal(api.CodeForbidden, "only an owner or an administrator may break the lock of user %q", lock.User)
 	}
 	t.removeLock(file.FileId)
 	t.addChange(file.newLocationChange(op))

@@ -47,7 +47,7 @@ func (t *transaction) addMark(target *entry, fileID, revision uint64) *refusal {
 	switch superseded := past.findByID(fileID); {
 	case superseded == nil || superseded.Revision != revision || superseded.isDirectory():
 		return newRefusal(api.CodeInvalidRequest, "superseded_revision is %d, which is not a revision of a file or symlink with ID %d", revision, fileID)
-	case superseded.IsPurged:
+	case superseded.IsPurged || superseded.IsContentPurged:
 		return nil // Its change is erased, so there is nothing to choose.
 	}
 	key := newKey(prefixMark, t.namespace, fileID, revision)

@@ -153,7 +153,7 @@ func (t *transaction) storeJoin(indexKey []byte, user string) {
 }
 
 func (v *view) getMembership(user string) *journalpb.Membership {
-	return &journalpb.Membership{Namespace: v.namespace, NamespaceName: v.head.Name, Seq: v.head.Seq, Role: string(v.getRole(user))}
+	return &journalpb.Membership{Namespace: v.namespace, NamespaceName: v.head.Name, IsArchived: v.head.IsArchived, RenameUnixNano: v.head.RenameUnixNano, Seq: v.head.Seq, Role: string(v.getRole(user))}
 }
 
 func (v *view) listMembers() (members []*journalpb.Membership) {

@@ -59,7 +59,7 @@ func checkQueryOwnership(status *journalpb.SplitStatus, query *journalpb.Query) 
 		return nil
 	case journalpb.Query_GET_ACCOUNT_VERSION:
 		return checkActive(status)
-	case journalpb.Query_LIST_NAMESPACES, journalpb.Query_LIST_REFERENCES, journalpb.Query_FIND_REVISIONS,
+	case journalpb.Query_LIST_NAMESPACES, journalpb.Query_LIST_ALL_NAMESPACES, journalpb.Query_LIST_REFERENCES, journalpb.Query_FIND_REVISIONS,
 		journalpb.Query_FILTER_REFERENCED_BLOCKS, journalpb.Query_LIST_LOST_BLOCKS:
 		return checkCoverage(status, query.Coverage)
 	case journalpb.Query_PREVIEW_COMMIT:

@@ -60,7 +60,9 @@ func (t *transaction) adjustPageReferences(pageHashes []byte, delta int) {
 			return // A storage error, after which the batch is discarded.
 		}
 		if header.ReferenceCount == 0 {
-			t.buffer.deleteKey(newHashKey(prefixStagedPage, t.namespace, pageHash))
+			if t.buffer.deleteKey(newHashKey(prefixStagedPage, t.namespace, pageHash)); t.needsCounting() {
+				t.countBlocks(t.getPageBlocks(pageHash))
+			}
 		}
 		header.ReferenceCount += uint64(delta)
 		t.buffer.setRecord(newHashKey(prefixPageHeader, t.namespace, pageHash), header)

@@ -39,6 +39,8 @@ func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *n
 	case journalpb.Query_LIST_NAMESPACES:
 		answer.Memberships = listNamespaces(state, query.User)
 		listFurtherNamespaces(state, query.FurtherUsers, answer)
+	case journalpb.Query_LIST_ALL_NAMESPACES:
+		listAllNamespaces(state, query, answer)
 	case journalpb.Query_GET_ACCOUNT_VERSION:
 		answer.Seq = getAccountVersion(state, query.HistoryId)
 	case journalpb.Query_LIST_REFERENCES:
@@ -57,7 +59,7 @@ func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *n
 		reason = previewCommit(state, query.Command, answer)
 	default:
 		current := view{state: state, namespace: query.Namespace}
-		if reason = current.authorizeUser(query.User, api.RoleViewer); reason == nil {
+		if reason = current.authorizeQuery(query); reason == nil {
 			current.seq, answer.Seq = current.head.Seq, current.head.Seq
 			reason = current.answerMemberQuery(query, answer)
 		}
@@ -92,7 +94,13 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 		}
 		answer.IsPageCommitted = v.getPageHeader(query.Hashes).GetReferenceCount() > 0
 	case journalpb.Query_FIND_MISSING_BLOCKS:
-		answer.Hashes = v.findMissingBlocks(query.Blocks)
+		if query.IncludesStaged {
+			answer.Hashes = v.findUncommittedBlocks(query.Blocks)
+		} else {
+			answer.Hashes = v.findMissingBlocks(query.Blocks)
+		}
+	case journalpb.Query_GET_SUMMARY, journalpb.Query_SCAN_BLOCKS, journalpb.Query_LIST_SUPERSEDED:
+		return v.answerAdministrationQuery(query, answer)
 	case journalpb.Query_READ_JOURNAL:
 		return v.readJournal(query, answer)
 	case journalpb.Query_FIND_SEQ:
@@ -173,6 +181,9 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 	}
 	appendFileInfo(answer, file, "")
 	if query.Type == journalpb.Query_OPEN_FILE {
+		if reason := checkContentNotPurged(file.node); reason != nil {
+			return reason
+		}
 		answer.Contents = append(answer.Contents, v.getContent(file.node))
 		if query.FileId == 0 && query.Seq == 0 {
 			answer.PathRevision = v.getPathRevision(file, rootID)

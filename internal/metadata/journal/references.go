@@ -32,14 +32,18 @@ func (v *view) findMissingBlocks(packed []byte) (missing []byte) {
 	return missing
 }
 
-// adjustBlockReferences adds delta, which is 1 or -1, to the count of each block. Only a decrement reads the count.
+// adjustBlockReferences adds delta, which is 1 or -1, to the count of each block. Without a quota, only a decrement reads the record.
 func (t *transaction) adjustBlockReferences(packed []byte, delta int) {
 	if delta < 0 {
 		t.releaseBlocks(packed, true)
 		return
 	}
 	for ref := range unpackRefs(packed) {
-		t.buffer.mergeRecord(newBlockReferenceKey(ref.Hash, t.namespace), &journalpb.BlockReference{ReferenceCount: 1, Size: ref.Size})
+		key, operand := newBlockReferenceKey(ref.Hash, t.namespace), journalpb.BlockReference{ReferenceCount: 1, Size: ref.Size}
+		if t.head.GetAccounting() != nil { // A merge keeps only the fields of its operand.
+			operand.IsCounted = getRecord[journalpb.BlockReference](t.state, key).GetIsCounted()
+		}
+		t.buffer.mergeRecord(key, &operand)
 	}
 }
 
@@ -47,12 +51,15 @@ func (t *transaction) adjustBlockReferences(packed []byte, delta int) {
 func (t *transaction) releaseBlocks(packed []byte, wasCommitted bool) {
 	for ref := range unpackRefs(packed) {
 		key := newBlockReferenceKey(ref.Hash, t.namespace)
-		count := getRecord[journalpb.BlockReference](t.state, key).GetReferenceCount() - 1
+		stored := getRecord[journalpb.BlockReference](t.state, key)
+		count := stored.GetReferenceCount() - 1
 		if count == 0 {
-			t.buffer.deleteKey(key)
+			if t.buffer.deleteKey(key); stored.IsCounted {
+				t.uncountBlock(stored.Size)
+			}
 			continue
 		}
-		t.buffer.setRecord(key, &journalpb.BlockReference{ReferenceCount: count, Size: ref.Size})
+		t.buffer.setRecord(key, &journalpb.BlockReference{ReferenceCount: count, Size: ref.Size, IsCounted: stored.GetIsCounted()})
 		if wasCommitted {
 			t.markPurgedBlock(ref.Hash)
 		}

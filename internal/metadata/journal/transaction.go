@@ -48,6 +48,8 @@ type transaction struct {
 	isRepeatedPurge bool
 	// revocation goes to the outbox with the audit record.
 	revocation *journalpb.Revocation
+	// quotaRefusal is set by countBlocks.
+	quotaRefusal *refusal
 	// isCreatingParents is set while createParents creates directories.
 	isCreatingParents bool
 	// The next two fields serve markPurgedBlock.
@@ -110,12 +112,17 @@ func (t *transaction) executeCommand() *journalpb.Result {
 }
 
 func (t *transaction) authorizeCommand() *refusal {
+	if isAdministrativeCommand(t.command) {
+		return t.loadHead()
+	}
 	switch action := t.command.Action.(type) {
 	case *journalpb.Command_CreateNamespace, *journalpb.Command_RaiseFence, *journalpb.Command_ExpirePages, *journalpb.Command_AdvanceAge,
 		*journalpb.Command_DeleteAuditRecords, *journalpb.Command_RecordLostBlocks, *journalpb.Command_RaiseAccountVersion:
 		return nil
 	case *journalpb.Command_Purge:
 		return t.loadHead()
+	case *journalpb.Command_UpdateNamespace:
+		return t.authorizeUser(t.command.User, api.RoleOwner)
 	case *journalpb.Command_SetMember:
 		if isLeaving := action.SetMember.User == t.command.User && action.SetMember.Role == ""; isLeaving {
 			return t.authorizeUser(t.command.User, api.RoleViewer)
@@ -127,6 +134,9 @@ func (t *transaction) authorizeCommand() *refusal {
 }
 
 func (t *transaction) executeAction() *refusal {
+	if reason := t.checkNotArchived(); reason != nil {
+		return reason
+	}
 	switch action := t.command.Action.(type) {
 	case *journalpb.Command_Commit:
 		return t.executeCommit(action.Commit)
@@ -142,6 +152,12 @@ func (t *transaction) executeAction() *refusal {
 		return t.releaseLock(action.ReleaseLock.Path, action.ReleaseLock.IsForced, action.ReleaseLock.Expected)
 	case *journalpb.Command_Purge:
 		return t.purgeFile(action.Purge)
+	case *journalpb.Command_PurgeSuperseded:
+		return t.purgeSuperseded(action.PurgeSuperseded)
+	case *journalpb.Command_UpdateNamespace:
+		return t.updateNamespace(action.UpdateNamespace)
+	case *journalpb.Command_CountUsage:
+		return t.countUsage()
 	case *journalpb.Command_RaiseFence:
 		t.shard.Fence = max(t.shard.Fence, action.RaiseFence.Epoch)
 	case *journalpb.Command_RaiseAccountVersion:

@@ -30,6 +30,9 @@ func EstimateCost(command *journalpb.Command) int {
 	if command.GetRecordLostBlocks() != nil {
 		return block.PageLength
 	}
+	if command.GetCountUsage() != nil || command.GetPurgeSuperseded() != nil {
+		return maxCountedScanCost
+	}
 	cost := len(command.GetStagePage().GetBlocks())/block.PackedRefSize + len(command.GetDeleteAuditRecords().GetIds())
 	for _, operation := range command.GetCommit().GetOperations() {
 		cost += costPerOperation + countRefs(operation)
@@ -58,6 +61,16 @@ func ValidateCommand(command *journalpb.Command) error {
 			return api.NewProblem(api.CodeInvalidRequest, "role is %q, expected owner, editor or viewer", role)
 		}
 		return api.ValidateName(action.SetMember.User)
+	case *journalpb.Command_UpdateNamespace:
+		if quotaBytes := action.UpdateNamespace.GetQuotaBytes(); quotaBytes < 0 {
+			return api.NewProblem(api.CodeInvalidRequest, "quota_bytes is %d, expected 0 or more", quotaBytes)
+		} else if name := action.UpdateNamespace.Name; name != nil {
+			return api.ValidateName(*name)
+		}
+	case *journalpb.Command_PurgeSuperseded:
+		if count := len(action.PurgeSuperseded.Versions); count > api.MaxVersionsPerPurge {
+			return api.NewProblem(api.CodeTooLarge, "the purge has %d versions, the limit is %d", count, api.MaxVersionsPerPurge)
+		}
 	case *journalpb.Command_AcquireLock:
 		return api.ValidatePath(action.AcquireLock.Path)
 	case *journalpb.Command_ReleaseLock:

@@ -62,7 +62,7 @@ func (e *entry) newLocationChange(op api.ChangeOp) *wire.Change {
 // newStateChange describes the whole state of e.
 func (e *entry) newStateChange(op api.ChangeOp) *wire.Change {
 	change := e.newLocationChange(op)
-	change.ContentId, change.ConflictOf = e.ContentId, e.ConflictOf
+	change.ContentId, change.ConflictOf, change.ContentPurged = e.ContentId, e.ConflictOf, e.IsContentPurged
 	if len(e.Blocks) <= api.MaxInlineStateBlocks*block.PackedRefSize {
 		change.Blocks = e.Blocks
 	}

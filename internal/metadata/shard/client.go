@@ -78,6 +78,8 @@ type Scope struct {
 	User      string
 	// Device is the caller's device ID. Reads ignore it.
 	Device string
+	// IsAdministrator replaces the role for the requests that journal/administration.go lists. It requires cluster version 4.
+	IsAdministrator bool
 	// IdempotencyKey applies to changes of members and locks. It may be empty.
 	IdempotencyKey string
 	// HistoryID is the history to which the caller's seqs belong. Empty selects that of the cluster map.
@@ -172,7 +174,7 @@ func (s Scope) newCommand(idempotencyKey string) *journalpb.Command {
 		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
 	}
 	digest := sha256.Sum256(input)
-	return &journalpb.Command{Namespace: uint64(s.Namespace), User: s.User, Device: s.Device, IdempotencyId: digest[:digestSize], HistoryId: s.HistoryID}
+	return &journalpb.Command{Namespace: uint64(s.Namespace), User: s.User, Device: s.Device, IsAdministrator: s.IsAdministrator, IdempotencyId: digest[:digestSize], HistoryId: s.HistoryID}
 }
 
 func (c *Client) executeInShard(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {
@@ -243,6 +245,7 @@ func (c *Client) queryNamespace(ctx context.Context, scope Scope, query *journal
 
 // queryOwner is queryNamespace that also returns the shard that answered.
 func (c *Client) queryOwner(ctx context.Context, scope Scope, query *journalpb.Query) (answer *journalpb.Answer, owner int, err error) {
+	query.IsAdministrator = scope.IsAdministrator
 	query.Namespace, query.User, query.HistoryId = uint64(scope.Namespace), scope.User, scope.HistoryID
 	err = c.callInOwner(ctx, query.Namespace, query.HistoryId, func(shard int, historyID string) (err error) {
 		query.HistoryId, owner = historyID, shard

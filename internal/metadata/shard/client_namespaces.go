@@ -62,7 +62,8 @@ type Head struct {
 	// LastPurgeSeq is 0 if no file was ever purged.
 	LastPurgeSeq uint64
 	// Role is that of the caller.
-	Role api.Role
+	Role       api.Role
+	IsArchived bool
 	// FeedPosition is the FeedBatch.Position of the last events that the read observed.
 	FeedPosition uint64
 	// Shard answered the read. FeedPosition belongs to its feed.
@@ -73,21 +74,26 @@ type Head struct {
 func (c *Client) GetHead(ctx context.Context, scope Scope) (Head, error) {
 	answer, owner, err := c.queryOwner(ctx, scope, &journalpb.Query{Type: journalpb.Query_GET_NAMESPACE})
 	var role api.Role
+	var isArchived bool
 	if memberships := answer.GetMemberships(); len(memberships) > 0 {
-		role = api.Role(memberships[0].Role)
+		role, isArchived = api.Role(memberships[0].Role), memberships[0].IsArchived
 	}
-	return Head{Seq: answer.GetSeq(), LastPurgeSeq: answer.GetLastPurgeSeq(), Role: role, FeedPosition: answer.GetFeedPosition(), Shard: owner}, err
+	return Head{Seq: answer.GetSeq(), LastPurgeSeq: answer.GetLastPurgeSeq(), Role: role, IsArchived: isArchived, FeedPosition: answer.GetFeedPosition(), Shard: owner}, err
 }
 
 func decodeNamespaces(answer *journalpb.Answer, historyID string) []api.Namespace {
 	return convertAll(answer.GetMemberships(), func(membership *journalpb.Membership) api.Namespace {
 		namespace := api.Namespace{
-			ID:        api.NamespaceID(membership.Namespace),
-			Name:      membership.NamespaceName,
-			Role:      api.Role(membership.Role),
-			Seq:       api.Seq(membership.Seq),
-			HistoryID: historyID,
-			IsCreator: membership.Join.GetIsCreator(),
+			ID:         api.NamespaceID(membership.Namespace),
+			Name:       membership.NamespaceName,
+			Role:       api.Role(membership.Role),
+			Seq:        api.Seq(membership.Seq),
+			HistoryID:  historyID,
+			IsCreator:  membership.Join.GetIsCreator(),
+			IsArchived: membership.IsArchived,
+		}
+		if membership.RenameUnixNano != 0 {
+			namespace.RenamedAt = time.Unix(0, membership.RenameUnixNano).UTC()
 		}
 		if joinTime := membership.Join.GetTimeUnixNano(); joinTime != 0 {
 			namespace.JoinedAt = time.Unix(0, joinTime).UTC()

@@ -72,6 +72,9 @@ func (c *Client) assignRole(ctx context.Context, scope Scope, command *journalpb
 // ReplayRevocation repeats a lowered role or a purge of an earlier history, unless it is in effect. It gives
 // api.CodeInvalidState for the only owner, and for a file with later revisions. After any other error, call it again.
 func (c *Client) ReplayRevocation(ctx context.Context, namespace api.NamespaceID, revocation *Revocation) error {
+	if len(revocation.PurgedVersions) > 0 {
+		return c.replaySupersededPurge(ctx, namespace, revocation)
+	}
 	query := &journalpb.Query{Type: journalpb.Query_PLAN_REPLAY, Revocation: revocation}
 	answer, err := c.queryNamespace(ctx, Scope{Namespace: namespace}, query)
 	if err != nil || answer.ReplayCommand == nil {

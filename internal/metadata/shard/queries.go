@@ -152,7 +152,7 @@ func (s *Service) startScanWorkers(ctx context.Context) {
 
 func isPointQuery(query *journalpb.Query) bool {
 	switch query.GetType() {
-	case journalpb.Query_GET_NAMESPACE, journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE, journalpb.Query_READ_PAGE, journalpb.Query_GET_ACCOUNT_VERSION:
+	case journalpb.Query_GET_NAMESPACE, journalpb.Query_GET_SUMMARY, journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE, journalpb.Query_READ_PAGE, journalpb.Query_GET_ACCOUNT_VERSION:
 		return true
 	case journalpb.Query_FIND_MISSING_BLOCKS:
 		return len(query.Blocks) <= maxPointQueryCost*block.PackedRefSize

@@ -92,10 +92,11 @@ func (x *Batch) GetRecoveryEpoch() uint64 {
 
 // Command is one atomic change to a shard.
 type Command struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Namespace uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	User      string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Device    string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Namespace       uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	User            string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Device          string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`
+	IsAdministrator bool                   `protobuf:"varint,130,opt,name=is_administrator,json=isAdministrator,proto3" json:"is_administrator,omitempty"` // Added in version 4; see administration.go.
 	// A digest of the namespace, device and idempotency key. Empty disables recording.
 	IdempotencyId []byte `protobuf:"bytes,4,opt,name=idempotency_id,json=idempotencyId,proto3" json:"idempotency_id,omitempty"`
 	// A digest of the request, which detects a reused idempotency key.
@@ -115,6 +116,9 @@ type Command struct {
 	//	*Command_SetHistory
 	//	*Command_DeleteAuditRecords
 	//	*Command_RecordLostBlocks
+	//	*Command_UpdateNamespace
+	//	*Command_CountUsage
+	//	*Command_PurgeSuperseded
 	//	*Command_RaiseAccountVersion
 	//	*Command_Split
 	Action isCommand_Action `protobuf_oneof:"action"`
@@ -177,6 +181,13 @@ func (x *Command) GetDevice() string {
 		return x.Device
 	}
 	return ""
+}
+
+func (x *Command) GetIsAdministrator() bool {
+	if x != nil {
+		return x.IsAdministrator
+	}
+	return false
 }
 
 func (x *Command) GetIdempotencyId() []byte {
@@ -317,6 +328,33 @@ func (x *Command) GetRecordLostBlocks() *RecordLostBlocks {
 	return nil
 }
 
+func (x *Command) GetUpdateNamespace() *UpdateNamespace {
+	if x != nil {
+		if x, ok := x.Action.(*Command_UpdateNamespace); ok {
+			return x.UpdateNamespace
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCountUsage() *CountUsage {
+	if x != nil {
+		if x, ok := x.Action.(*Command_CountUsage); ok {
+			return x.CountUsage
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPurgeSuperseded() *PurgeSuperseded {
+	if x != nil {
+		if x, ok := x.Action.(*Command_PurgeSuperseded); ok {
+			return x.PurgeSuperseded
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseAccountVersion() uint64 {
 	if x != nil {
 		if x, ok := x.Action.(*Command_RaiseAccountVersion); ok {
@@ -412,6 +450,18 @@ type Command_RecordLostBlocks struct {
 	RecordLostBlocks *RecordLostBlocks `protobuf:"bytes,30,opt,name=record_lost_blocks,json=recordLostBlocks,proto3,oneof"`
 }
 
+type Command_UpdateNamespace struct {
+	UpdateNamespace *UpdateNamespace `protobuf:"bytes,131,opt,name=update_namespace,json=updateNamespace,proto3,oneof"` // Added in version 4, as are the next two.
+}
+
+type Command_CountUsage struct {
+	CountUsage *CountUsage `protobuf:"bytes,132,opt,name=count_usage,json=countUsage,proto3,oneof"`
+}
+
+type Command_PurgeSuperseded struct {
+	PurgeSuperseded *PurgeSuperseded `protobuf:"bytes,133,opt,name=purge_superseded,json=purgeSuperseded,proto3,oneof"`
+}
+
 type Command_RaiseAccountVersion struct {
 	RaiseAccountVersion uint64 `protobuf:"varint,70,opt,name=raise_account_version,json=raiseAccountVersion,proto3,oneof"` // Added in version 4. It belongs to history_id.
 }
@@ -445,6 +495,12 @@ func (*Command_SetHistory) isCommand_Action() {}
 func (*Command_DeleteAuditRecords) isCommand_Action() {}
 
 func (*Command_RecordLostBlocks) isCommand_Action() {}
+
+func (*Command_UpdateNamespace) isCommand_Action() {}
+
+func (*Command_CountUsage) isCommand_Action() {}
+
+func (*Command_PurgeSuperseded) isCommand_Action() {}
 
 func (*Command_RaiseAccountVersion) isCommand_Action() {}
 
@@ -1585,10 +1641,11 @@ type Result struct {
 	FileIds       []uint64     `protobuf:"varint,3,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
 	Revisions     []uint64     `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
 	Lock          *Lock        `protobuf:"bytes,5,opt,name=lock,proto3" json:"lock,omitempty"`
-	HasMore       bool         `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`            // ExpirePages reached its limit.
-	Role          string       `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                                  // The member's role after a SetMember with keeps_existing_role.
-	Path          string       `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                                  // The last path of a file that was purged by its ID.
-	RemovedJoin   *Join        `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"` // The membership that a SetMember with reports_removed_join has ended, before version 4.
+	PreviousName  string       `protobuf:"bytes,130,opt,name=previous_name,json=previousName,proto3" json:"previous_name,omitempty"` // Of the namespace, before an UpdateNamespace.
+	HasMore       bool         `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`                 // ExpirePages reached its limit.
+	Role          string       `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                                       // The member's role after a SetMember with keeps_existing_role.
+	Path          string       `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                                       // The last path of a file that was purged by its ID.
+	RemovedJoin   *Join        `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"`      // The membership that a SetMember with reports_removed_join has ended, before version 4.
 	SplitStatus   *SplitStatus `protobuf:"bytes,90,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1657,6 +1714,13 @@ func (x *Result) GetLock() *Lock {
 		return x.Lock
 	}
 	return nil
+}
+
+func (x *Result) GetPreviousName() string {
+	if x != nil {
+		return x.PreviousName
+	}
+	return ""
 }
 
 func (x *Result) GetHasMore() bool {
@@ -1876,17 +1940,17 @@ var File_internal_metadata_journal_journalpb_command_proto protoreflect.FileDesc
 
 const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\n" +
-	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x97\x01\n" +
+	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x97\x01\n" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
-	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xb3\n" +
-	"\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xc9\f\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
-	"\x06device\x18\x03 \x01(\tR\x06device\x12%\n" +
+	"\x06device\x18\x03 \x01(\tR\x06device\x12*\n" +
+	"\x10is_administrator\x18\x82\x01 \x01(\bR\x0fisAdministrator\x12%\n" +
 	"\x0eidempotency_id\x18\x04 \x01(\fR\ridempotencyId\x12%\n" +
 	"\x0erequest_digest\x18\x05 \x01(\fR\rrequestDigest\x124\n" +
 	"\x06commit\x18\x06 \x01(\v2\x1a.tessera.journal.v1.CommitH\x00R\x06commit\x12>\n" +
@@ -1907,7 +1971,11 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\vset_history\x18\x11 \x01(\v2\x1b.tessera.journal.v1.HistoryH\x00R\n" +
 	"setHistory\x12Z\n" +
 	"\x14delete_audit_records\x18\x12 \x01(\v2&.tessera.journal.v1.DeleteAuditRecordsH\x00R\x12deleteAuditRecords\x12T\n" +
-	"\x12record_lost_blocks\x18\x1e \x01(\v2$.tessera.journal.v1.RecordLostBlocksH\x00R\x10recordLostBlocks\x124\n" +
+	"\x12record_lost_blocks\x18\x1e \x01(\v2$.tessera.journal.v1.RecordLostBlocksH\x00R\x10recordLostBlocks\x12Q\n" +
+	"\x10update_namespace\x18\x83\x01 \x01(\v2#.tessera.journal.v1.UpdateNamespaceH\x00R\x0fupdateNamespace\x12B\n" +
+	"\vcount_usage\x18\x84\x01 \x01(\v2\x1e.tessera.journal.v1.CountUsageH\x00R\n" +
+	"countUsage\x12Q\n" +
+	"\x10purge_superseded\x18\x85\x01 \x01(\v2#.tessera.journal.v1.PurgeSupersededH\x00R\x0fpurgeSuperseded\x124\n" +
 	"\x15raise_account_version\x18F \x01(\x04H\x00R\x13raiseAccountVersion\x128\n" +
 	"\x05split\x18Z \x01(\v2 .tessera.journal.v1.SplitCommandH\x00R\x05split\x12\x1d\n" +
 	"\n" +
@@ -2010,13 +2078,14 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\x12>\n" +
 	"\n" +
 	"revocation\x18\x05 \x01(\v2\x1e.tessera.journal.v1.RevocationR\n" +
-	"revocation\"\xfc\x02\n" +
+	"revocation\"\xa2\x03\n" +
 	"\x06Result\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x19\n" +
 	"\bfile_ids\x18\x03 \x03(\x04R\afileIds\x12\x1c\n" +
 	"\trevisions\x18\x04 \x03(\x04R\trevisions\x12,\n" +
-	"\x04lock\x18\x05 \x01(\v2\x18.tessera.journal.v1.LockR\x04lock\x12\x19\n" +
+	"\x04lock\x18\x05 \x01(\v2\x18.tessera.journal.v1.LockR\x04lock\x12$\n" +
+	"\rprevious_name\x18\x82\x01 \x01(\tR\fpreviousName\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x12\x12\n" +
 	"\x04role\x18\a \x01(\tR\x04role\x12\x12\n" +
 	"\x04path\x18\b \x01(\tR\x04path\x12;\n" +
@@ -2077,14 +2146,17 @@ var file_internal_metadata_journal_journalpb_command_proto_goTypes = []any{
 	(*Refusal)(nil),            // 20: tessera.journal.v1.Refusal
 	(*IdempotencyRecord)(nil),  // 21: tessera.journal.v1.IdempotencyRecord
 	(*History)(nil),            // 22: tessera.journal.v1.History
-	(*SplitCommand)(nil),       // 23: tessera.journal.v1.SplitCommand
-	(*Coverage)(nil),           // 24: tessera.journal.v1.Coverage
-	(*Attributes)(nil),         // 25: tessera.journal.v1.Attributes
-	(*Lock)(nil),               // 26: tessera.journal.v1.Lock
-	(*Revocation)(nil),         // 27: tessera.journal.v1.Revocation
-	(*Join)(nil),               // 28: tessera.journal.v1.Join
-	(*SplitStatus)(nil),        // 29: tessera.journal.v1.SplitStatus
-	(*ChildRecord)(nil),        // 30: tessera.journal.v1.ChildRecord
+	(*UpdateNamespace)(nil),    // 23: tessera.journal.v1.UpdateNamespace
+	(*CountUsage)(nil),         // 24: tessera.journal.v1.CountUsage
+	(*PurgeSuperseded)(nil),    // 25: tessera.journal.v1.PurgeSuperseded
+	(*SplitCommand)(nil),       // 26: tessera.journal.v1.SplitCommand
+	(*Coverage)(nil),           // 27: tessera.journal.v1.Coverage
+	(*Attributes)(nil),         // 28: tessera.journal.v1.Attributes
+	(*Lock)(nil),               // 29: tessera.journal.v1.Lock
+	(*Revocation)(nil),         // 30: tessera.journal.v1.Revocation
+	(*Join)(nil),               // 31: tessera.journal.v1.Join
+	(*SplitStatus)(nil),        // 32: tessera.journal.v1.SplitStatus
+	(*ChildRecord)(nil),        // 33: tessera.journal.v1.ChildRecord
 }
 var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	4,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -2100,32 +2172,35 @@ var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	22, // 10: tessera.journal.v1.Command.set_history:type_name -> tessera.journal.v1.History
 	17, // 11: tessera.journal.v1.Command.delete_audit_records:type_name -> tessera.journal.v1.DeleteAuditRecords
 	15, // 12: tessera.journal.v1.Command.record_lost_blocks:type_name -> tessera.journal.v1.RecordLostBlocks
-	23, // 13: tessera.journal.v1.Command.split:type_name -> tessera.journal.v1.SplitCommand
-	2,  // 14: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
-	24, // 15: tessera.journal.v1.Command.coverage:type_name -> tessera.journal.v1.Coverage
-	6,  // 16: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
-	3,  // 17: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
-	5,  // 18: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
-	25, // 19: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
-	3,  // 20: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
-	26, // 21: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
-	1,  // 22: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
-	19, // 23: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
-	27, // 24: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
-	20, // 25: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	26, // 26: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	28, // 27: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
-	29, // 28: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
-	26, // 29: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	2,  // 30: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
-	30, // 31: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
-	19, // 32: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	2,  // 33: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 13: tessera.journal.v1.Command.update_namespace:type_name -> tessera.journal.v1.UpdateNamespace
+	24, // 14: tessera.journal.v1.Command.count_usage:type_name -> tessera.journal.v1.CountUsage
+	25, // 15: tessera.journal.v1.Command.purge_superseded:type_name -> tessera.journal.v1.PurgeSuperseded
+	26, // 16: tessera.journal.v1.Command.split:type_name -> tessera.journal.v1.SplitCommand
+	2,  // 17: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
+	27, // 18: tessera.journal.v1.Command.coverage:type_name -> tessera.journal.v1.Coverage
+	6,  // 19: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
+	3,  // 20: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
+	5,  // 21: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
+	28, // 22: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
+	3,  // 23: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
+	29, // 24: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
+	1,  // 25: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
+	19, // 26: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
+	30, // 27: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
+	20, // 28: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	29, // 29: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	31, // 30: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
+	32, // 31: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
+	29, // 32: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	2,  // 33: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
+	33, // 34: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
+	19, // 35: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	2,  // 36: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_command_proto_init() }
@@ -2133,6 +2208,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 	if File_internal_metadata_journal_journalpb_command_proto != nil {
 		return
 	}
+	file_internal_metadata_journal_journalpb_administration_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[1].OneofWrappers = []any{
@@ -2149,6 +2225,9 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		(*Command_SetHistory)(nil),
 		(*Command_DeleteAuditRecords)(nil),
 		(*Command_RecordLostBlocks)(nil),
+		(*Command_UpdateNamespace)(nil),
+		(*Command_CountUsage)(nil),
+		(*Command_PurgeSuperseded)(nil),
 		(*Command_RaiseAccountVersion)(nil),
 		(*Command_Split)(nil),
 	}

@@ -44,6 +44,10 @@ const (
 	Query_LIST_REFERENCES          Query_Type = 17
 	Query_FIND_REVISIONS           Query_Type = 18
 	Query_LIST_AUDIT_RECORDS       Query_Type = 19
+	Query_LIST_ALL_NAMESPACES      Query_Type = 130 // Added in version 4, as are the next three. namespace is the first ID, and path the text.
+	Query_GET_SUMMARY              Query_Type = 131
+	Query_SCAN_BLOCKS              Query_Type = 132
+	Query_LIST_SUPERSEDED          Query_Type = 133
 	Query_FILTER_REFERENCED_BLOCKS Query_Type = 30
 	Query_LIST_LOST_BLOCKS         Query_Type = 31
 	Query_LIST_LOST_RANGES         Query_Type = 32
@@ -78,6 +82,10 @@ var (
 		17:  "LIST_REFERENCES",
 		18:  "FIND_REVISIONS",
 		19:  "LIST_AUDIT_RECORDS",
+		130: "LIST_ALL_NAMESPACES",
+		131: "GET_SUMMARY",
+		132: "SCAN_BLOCKS",
+		133: "LIST_SUPERSEDED",
 		30:  "FILTER_REFERENCED_BLOCKS",
 		31:  "LIST_LOST_BLOCKS",
 		32:  "LIST_LOST_RANGES",
@@ -109,6 +117,10 @@ var (
 		"LIST_REFERENCES":          17,
 		"FIND_REVISIONS":           18,
 		"LIST_AUDIT_RECORDS":       19,
+		"LIST_ALL_NAMESPACES":      130,
+		"GET_SUMMARY":              131,
+		"SCAN_BLOCKS":              132,
+		"LIST_SUPERSEDED":          133,
 		"FILTER_REFERENCED_BLOCKS": 30,
 		"LIST_LOST_BLOCKS":         31,
 		"LIST_LOST_RANGES":         32,
@@ -168,16 +180,19 @@ type Query struct {
 	Command      *Command               `protobuf:"bytes,14,opt,name=command,proto3" json:"command,omitempty"`
 	HistoryId    string                 `protobuf:"bytes,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"` // As in Command.
 	// Lets any replica answer a LIST_NAMESPACES, and the leader a PREVIEW_COMMIT, from its own state without a quorum.
-	AllowsStale     bool        `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
-	Offset          uint64      `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
-	SearchText      string      `protobuf:"bytes,100,opt,name=search_text,json=searchText,proto3" json:"search_text,omitempty"`                // For SEARCH_NAMES.
-	EndFileId       uint64      `protobuf:"varint,101,opt,name=end_file_id,json=endFileId,proto3" json:"end_file_id,omitempty"`                // For SEARCH_NAMES: the exclusive upper bound of the file IDs, or 0 for none.
-	IncludesMarks   bool        `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"`       // For LIST_CONFLICTS.
-	IncludesForks   bool        `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"`       // For GET_NAMESPACE.
-	Member          string      `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                           // For GET_NAMESPACE: the user whose role_versions the answer has.
-	Revocation      *Revocation `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                                   // For PLAN_REPLAY.
-	ListsRestorable bool        `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"` // For LIST_DELETED.
-	FurtherUsers    []string    `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`           // For LIST_NAMESPACES, from version 4. Their memberships name their user.
+	AllowsStale     bool               `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
+	Offset          uint64             `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
+	IsAdministrator bool               `protobuf:"varint,130,opt,name=is_administrator,json=isAdministrator,proto3" json:"is_administrator,omitempty"` // As in Command.
+	ScanPosition    *BlockScanPosition `protobuf:"bytes,131,opt,name=scan_position,json=scanPosition,proto3" json:"scan_position,omitempty"`           // For SCAN_BLOCKS.
+	IncludesStaged  bool               `protobuf:"varint,132,opt,name=includes_staged,json=includesStaged,proto3" json:"includes_staged,omitempty"`    // For FIND_MISSING_BLOCKS.
+	SearchText      string             `protobuf:"bytes,100,opt,name=search_text,json=searchText,proto3" json:"search_text,omitempty"`                 // For SEARCH_NAMES.
+	EndFileId       uint64             `protobuf:"varint,101,opt,name=end_file_id,json=endFileId,proto3" json:"end_file_id,omitempty"`                 // For SEARCH_NAMES: the exclusive upper bound of the file IDs, or 0 for none.
+	IncludesMarks   bool               `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"`        // For LIST_CONFLICTS.
+	IncludesForks   bool               `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"`        // For GET_NAMESPACE.
+	Member          string             `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                            // For GET_NAMESPACE: the user whose role_versions the answer has.
+	Revocation      *Revocation        `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                                    // For PLAN_REPLAY.
+	ListsRestorable bool               `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"`  // For LIST_DELETED.
+	FurtherUsers    []string           `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`            // For LIST_NAMESPACES, from version 4. Their memberships name their user.
 	// For LIST_NAMESPACES, LIST_REFERENCES, FIND_REVISIONS, FILTER_REFERENCED_BLOCKS and LIST_LOST_BLOCKS.
 	Coverage      *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -333,6 +348,27 @@ func (x *Query) GetOffset() uint64 {
 	return 0
 }
 
+func (x *Query) GetIsAdministrator() bool {
+	if x != nil {
+		return x.IsAdministrator
+	}
+	return false
+}
+
+func (x *Query) GetScanPosition() *BlockScanPosition {
+	if x != nil {
+		return x.ScanPosition
+	}
+	return nil
+}
+
+func (x *Query) GetIncludesStaged() bool {
+	if x != nil {
+		return x.IncludesStaged
+	}
+	return false
+}
+
 func (x *Query) GetSearchText() string {
 	if x != nil {
 		return x.SearchText
@@ -402,17 +438,19 @@ type Answer struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Seq     uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	// Encoded wire.JournalEntry messages. An api.FileInfo is an entry with one change.
-	Entries         [][]byte      `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	HasMore         bool          `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	NextPageToken   string        `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Memberships     []*Membership `protobuf:"bytes,6,rep,name=memberships,proto3" json:"memberships,omitempty"`
-	Contents        []*Content    `protobuf:"bytes,7,rep,name=contents,proto3" json:"contents,omitempty"`
-	Blocks          []byte        `protobuf:"bytes,8,opt,name=blocks,proto3" json:"blocks,omitempty"` // A packed block list.
-	Hashes          []byte        `protobuf:"bytes,9,opt,name=hashes,proto3" json:"hashes,omitempty"` // Concatenated.
-	Locks           []*Lock       `protobuf:"bytes,10,rep,name=locks,proto3" json:"locks,omitempty"`
-	RecordedResult  *Result       `protobuf:"bytes,11,opt,name=recorded_result,json=recordedResult,proto3" json:"recorded_result,omitempty"`
-	BlockUses       []*BlockUse   `protobuf:"bytes,12,rep,name=block_uses,json=blockUses,proto3" json:"block_uses,omitempty"`
-	IsPageCommitted bool          `protobuf:"varint,13,opt,name=is_page_committed,json=isPageCommitted,proto3" json:"is_page_committed,omitempty"`
+	Entries         [][]byte            `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	HasMore         bool                `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	NextPageToken   string              `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Memberships     []*Membership       `protobuf:"bytes,6,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	Contents        []*Content          `protobuf:"bytes,7,rep,name=contents,proto3" json:"contents,omitempty"`
+	Blocks          []byte              `protobuf:"bytes,8,opt,name=blocks,proto3" json:"blocks,omitempty"` // A packed block list.
+	Hashes          []byte              `protobuf:"bytes,9,opt,name=hashes,proto3" json:"hashes,omitempty"` // Concatenated.
+	Locks           []*Lock             `protobuf:"bytes,10,rep,name=locks,proto3" json:"locks,omitempty"`
+	RecordedResult  *Result             `protobuf:"bytes,11,opt,name=recorded_result,json=recordedResult,proto3" json:"recorded_result,omitempty"`
+	BlockUses       []*BlockUse         `protobuf:"bytes,12,rep,name=block_uses,json=blockUses,proto3" json:"block_uses,omitempty"`
+	IsPageCommitted bool                `protobuf:"varint,13,opt,name=is_page_committed,json=isPageCommitted,proto3" json:"is_page_committed,omitempty"`
+	Summaries       []*NamespaceSummary `protobuf:"bytes,130,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	BlockScan       *BlockScan          `protobuf:"bytes,131,opt,name=block_scan,json=blockScan,proto3" json:"block_scan,omitempty"`
 	// For OPEN_FILE by a current path: the base revision that a write by that path must state.
 	PathRevision         uint64            `protobuf:"varint,14,opt,name=path_revision,json=pathRevision,proto3" json:"path_revision,omitempty"`
 	LastPurgeSeq         uint64            `protobuf:"varint,15,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // For GET_NAMESPACE; see Head.
@@ -554,6 +592,20 @@ func (x *Answer) GetIsPageCommitted() bool {
 		return x.IsPageCommitted
 	}
 	return false
+}
+
+func (x *Answer) GetSummaries() []*NamespaceSummary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *Answer) GetBlockScan() *BlockScan {
+	if x != nil {
+		return x.BlockScan
+	}
+	return nil
 }
 
 func (x *Answer) GetPathRevision() uint64 {
@@ -791,15 +843,17 @@ func (x *UndeletionStep) GetOperation() *Operation {
 
 // Membership is a user's role in a namespace.
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	NamespaceName string                 `protobuf:"bytes,2,opt,name=namespace_name,json=namespaceName,proto3" json:"namespace_name,omitempty"`
-	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
-	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
-	Role          string                 `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
-	Join          *Join                  `protobuf:"bytes,6,opt,name=join,proto3" json:"join,omitempty"` // For LIST_NAMESPACES.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Namespace      uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	NamespaceName  string                 `protobuf:"bytes,2,opt,name=namespace_name,json=namespaceName,proto3" json:"namespace_name,omitempty"`
+	IsArchived     bool                   `protobuf:"varint,130,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	RenameUnixNano int64                  `protobuf:"fixed64,131,opt,name=rename_unix_nano,json=renameUnixNano,proto3" json:"rename_unix_nano,omitempty"`
+	Seq            uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	User           string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	Role           string                 `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
+	Join           *Join                  `protobuf:"bytes,6,opt,name=join,proto3" json:"join,omitempty"` // For LIST_NAMESPACES.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -844,6 +898,20 @@ func (x *Membership) GetNamespaceName() string {
 		return x.NamespaceName
 	}
 	return ""
+}
+
+func (x *Membership) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
+}
+
+func (x *Membership) GetRenameUnixNano() int64 {
+	if x != nil {
+		return x.RenameUnixNano
+	}
+	return 0
 }
 
 func (x *Membership) GetSeq() uint64 {
@@ -1093,7 +1161,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xb1\v\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xa8\r\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1114,7 +1182,10 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x0f \x01(\tR\thistoryId\x12!\n" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
-	"\x06offset\x18\x1e \x01(\x04R\x06offset\x12\x1f\n" +
+	"\x06offset\x18\x1e \x01(\x04R\x06offset\x12*\n" +
+	"\x10is_administrator\x18\x82\x01 \x01(\bR\x0fisAdministrator\x12K\n" +
+	"\rscan_position\x18\x83\x01 \x01(\v2%.tessera.journal.v1.BlockScanPositionR\fscanPosition\x12(\n" +
+	"\x0fincludes_staged\x18\x84\x01 \x01(\bR\x0eincludesStaged\x12\x1f\n" +
 	"\vsearch_text\x18d \x01(\tR\n" +
 	"searchText\x12\x1e\n" +
 	"\vend_file_id\x18e \x01(\x04R\tendFileId\x12%\n" +
@@ -1126,7 +1197,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"revocation\x12)\n" +
 	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\x12#\n" +
 	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\x128\n" +
-	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\"\xbb\x04\n" +
+	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\"\x8f\x05\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1149,7 +1220,11 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0ePREVIEW_COMMIT\x10\x10\x12\x13\n" +
 	"\x0fLIST_REFERENCES\x10\x11\x12\x12\n" +
 	"\x0eFIND_REVISIONS\x10\x12\x12\x16\n" +
-	"\x12LIST_AUDIT_RECORDS\x10\x13\x12\x1c\n" +
+	"\x12LIST_AUDIT_RECORDS\x10\x13\x12\x18\n" +
+	"\x13LIST_ALL_NAMESPACES\x10\x82\x01\x12\x10\n" +
+	"\vGET_SUMMARY\x10\x83\x01\x12\x10\n" +
+	"\vSCAN_BLOCKS\x10\x84\x01\x12\x14\n" +
+	"\x0fLIST_SUPERSEDED\x10\x85\x01\x12\x1c\n" +
 	"\x18FILTER_REFERENCED_BLOCKS\x10\x1e\x12\x14\n" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
@@ -1158,7 +1233,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
 	"\vPLAN_REPLAY\x10<\x12\x14\n" +
 	"\x10GET_SPLIT_STATUS\x10Z\x12\x12\n" +
-	"\x0eFIND_NAMESPACE\x10[\"\xe7\v\n" +
+	"\x0eFIND_NAMESPACE\x10[\"\xeb\f\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1174,7 +1249,10 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0frecorded_result\x18\v \x01(\v2\x1a.tessera.journal.v1.ResultR\x0erecordedResult\x12;\n" +
 	"\n" +
 	"block_uses\x18\f \x03(\v2\x1c.tessera.journal.v1.BlockUseR\tblockUses\x12*\n" +
-	"\x11is_page_committed\x18\r \x01(\bR\x0fisPageCommitted\x12#\n" +
+	"\x11is_page_committed\x18\r \x01(\bR\x0fisPageCommitted\x12C\n" +
+	"\tsummaries\x18\x82\x01 \x03(\v2$.tessera.journal.v1.NamespaceSummaryR\tsummaries\x12=\n" +
+	"\n" +
+	"block_scan\x18\x83\x01 \x01(\v2\x1d.tessera.journal.v1.BlockScanR\tblockScan\x12#\n" +
 	"\rpath_revision\x18\x0e \x01(\x04R\fpathRevision\x12$\n" +
 	"\x0elast_purge_seq\x18\x0f \x01(\x04R\flastPurgeSeq\x12D\n" +
 	"\raudit_records\x18\x10 \x03(\v2\x1f.tessera.journal.v1.AuditRecordR\fauditRecords\x12#\n" +
@@ -1200,11 +1278,14 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0eUndeletionStep\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12;\n" +
-	"\toperation\x18\x03 \x01(\v2\x1d.tessera.journal.v1.OperationR\toperation\"\xb9\x01\n" +
+	"\toperation\x18\x03 \x01(\v2\x1d.tessera.journal.v1.OperationR\toperation\"\x86\x02\n" +
 	"\n" +
 	"Membership\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +
-	"\x0enamespace_name\x18\x02 \x01(\tR\rnamespaceName\x12\x10\n" +
+	"\x0enamespace_name\x18\x02 \x01(\tR\rnamespaceName\x12 \n" +
+	"\vis_archived\x18\x82\x01 \x01(\bR\n" +
+	"isArchived\x12)\n" +
+	"\x10rename_unix_nano\x18\x83\x01 \x01(\x10R\x0erenameUnixNano\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x12\n" +
 	"\x04role\x18\x05 \x01(\tR\x04role\x12,\n" +
@@ -1242,56 +1323,62 @@ func file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP() []byte {
 var file_internal_metadata_journal_journalpb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_metadata_journal_journalpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
-	(Query_Type)(0),        // 0: tessera.journal.v1.Query.Type
-	(*Query)(nil),          // 1: tessera.journal.v1.Query
-	(*Answer)(nil),         // 2: tessera.journal.v1.Answer
-	(*Fork)(nil),           // 3: tessera.journal.v1.Fork
-	(*UndeletionStep)(nil), // 4: tessera.journal.v1.UndeletionStep
-	(*Membership)(nil),     // 5: tessera.journal.v1.Membership
-	(*Content)(nil),        // 6: tessera.journal.v1.Content
-	(*BlockUse)(nil),       // 7: tessera.journal.v1.BlockUse
-	(*LostRange)(nil),      // 8: tessera.journal.v1.LostRange
-	(*Command)(nil),        // 9: tessera.journal.v1.Command
-	(*Revocation)(nil),     // 10: tessera.journal.v1.Revocation
-	(*Coverage)(nil),       // 11: tessera.journal.v1.Coverage
-	(*Refusal)(nil),        // 12: tessera.journal.v1.Refusal
-	(*Lock)(nil),           // 13: tessera.journal.v1.Lock
-	(*Result)(nil),         // 14: tessera.journal.v1.Result
-	(*AuditRecord)(nil),    // 15: tessera.journal.v1.AuditRecord
-	(*RoleVersions)(nil),   // 16: tessera.journal.v1.RoleVersions
-	(*SplitStatus)(nil),    // 17: tessera.journal.v1.SplitStatus
-	(*Operation)(nil),      // 18: tessera.journal.v1.Operation
-	(*Join)(nil),           // 19: tessera.journal.v1.Join
-	(*PagedContent)(nil),   // 20: tessera.journal.v1.PagedContent
+	(Query_Type)(0),           // 0: tessera.journal.v1.Query.Type
+	(*Query)(nil),             // 1: tessera.journal.v1.Query
+	(*Answer)(nil),            // 2: tessera.journal.v1.Answer
+	(*Fork)(nil),              // 3: tessera.journal.v1.Fork
+	(*UndeletionStep)(nil),    // 4: tessera.journal.v1.UndeletionStep
+	(*Membership)(nil),        // 5: tessera.journal.v1.Membership
+	(*Content)(nil),           // 6: tessera.journal.v1.Content
+	(*BlockUse)(nil),          // 7: tessera.journal.v1.BlockUse
+	(*LostRange)(nil),         // 8: tessera.journal.v1.LostRange
+	(*Command)(nil),           // 9: tessera.journal.v1.Command
+	(*BlockScanPosition)(nil), // 10: tessera.journal.v1.BlockScanPosition
+	(*Revocation)(nil),        // 11: tessera.journal.v1.Revocation
+	(*Coverage)(nil),          // 12: tessera.journal.v1.Coverage
+	(*Refusal)(nil),           // 13: tessera.journal.v1.Refusal
+	(*Lock)(nil),              // 14: tessera.journal.v1.Lock
+	(*Result)(nil),            // 15: tessera.journal.v1.Result
+	(*NamespaceSummary)(nil),  // 16: tessera.journal.v1.NamespaceSummary
+	(*BlockScan)(nil),         // 17: tessera.journal.v1.BlockScan
+	(*AuditRecord)(nil),       // 18: tessera.journal.v1.AuditRecord
+	(*RoleVersions)(nil),      // 19: tessera.journal.v1.RoleVersions
+	(*SplitStatus)(nil),       // 20: tessera.journal.v1.SplitStatus
+	(*Operation)(nil),         // 21: tessera.journal.v1.Operation
+	(*Join)(nil),              // 22: tessera.journal.v1.Join
+	(*PagedContent)(nil),      // 23: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
 	9,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
-	10, // 2: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
-	11, // 3: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
-	12, // 4: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	5,  // 5: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	6,  // 6: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	13, // 7: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	14, // 8: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	7,  // 9: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	15, // 10: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	6,  // 11: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	8,  // 12: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	8,  // 13: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	4,  // 14: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
-	3,  // 15: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
-	16, // 16: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
-	9,  // 17: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
-	17, // 18: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
-	18, // 19: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
-	19, // 20: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	20, // 21: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 2: tessera.journal.v1.Query.scan_position:type_name -> tessera.journal.v1.BlockScanPosition
+	11, // 3: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
+	12, // 4: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
+	13, // 5: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	5,  // 6: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	6,  // 7: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	14, // 8: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	15, // 9: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	7,  // 10: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	16, // 11: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
+	17, // 12: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
+	18, // 13: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	6,  // 14: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	8,  // 15: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	8,  // 16: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	4,  // 17: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	3,  // 18: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
+	19, // 19: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
+	9,  // 20: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
+	20, // 21: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
+	21, // 22: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	22, // 23: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	23, // 24: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }
@@ -1299,6 +1386,7 @@ func file_internal_metadata_journal_journalpb_query_proto_init() {
 	if File_internal_metadata_journal_journalpb_query_proto != nil {
 		return
 	}
+	file_internal_metadata_journal_journalpb_administration_proto_init()
 	file_internal_metadata_journal_journalpb_command_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()

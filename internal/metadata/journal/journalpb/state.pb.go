@@ -262,18 +262,21 @@ func (x *History) GetAdoptedChildren() []*ChildRecord {
 
 // Head holds the counters of a namespace.
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	LastFileId    uint64                 `protobuf:"varint,3,opt,name=last_file_id,json=lastFileId,proto3" json:"last_file_id,omitempty"`
-	TimeUnixNano  int64                  `protobuf:"fixed64,4,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"` // Of the entry at seq.
-	MemberCount   uint32                 `protobuf:"varint,5,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	OwnerCount    uint32                 `protobuf:"varint,6,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
-	LockCount     uint32                 `protobuf:"varint,7,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
-	LastPurgeSeq  uint64                 `protobuf:"varint,8,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"`   // Zero if no file was ever purged.
-	HistoryNumber uint64                 `protobuf:"varint,15,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"` // Of the entry at seq; see forks.go.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seq            uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	LastFileId     uint64                 `protobuf:"varint,3,opt,name=last_file_id,json=lastFileId,proto3" json:"last_file_id,omitempty"`
+	TimeUnixNano   int64                  `protobuf:"fixed64,4,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"` // Of the entry at seq.
+	MemberCount    uint32                 `protobuf:"varint,5,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	OwnerCount     uint32                 `protobuf:"varint,6,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
+	LockCount      uint32                 `protobuf:"varint,7,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
+	IsArchived     bool                   `protobuf:"varint,130,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"` // Added in version 4, as are the next two.
+	RenameUnixNano int64                  `protobuf:"fixed64,131,opt,name=rename_unix_nano,json=renameUnixNano,proto3" json:"rename_unix_nano,omitempty"`
+	Accounting     *Accounting            `protobuf:"bytes,132,opt,name=accounting,proto3" json:"accounting,omitempty"`
+	LastPurgeSeq   uint64                 `protobuf:"varint,8,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"`   // Zero if no file was ever purged.
+	HistoryNumber  uint64                 `protobuf:"varint,15,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"` // Of the entry at seq; see forks.go.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -353,6 +356,27 @@ func (x *Head) GetLockCount() uint32 {
 		return x.LockCount
 	}
 	return 0
+}
+
+func (x *Head) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
+}
+
+func (x *Head) GetRenameUnixNano() int64 {
+	if x != nil {
+		return x.RenameUnixNano
+	}
+	return 0
+}
+
+func (x *Head) GetAccounting() *Accounting {
+	if x != nil {
+		return x.Accounting
+	}
+	return nil
 }
 
 func (x *Head) GetLastPurgeSeq() uint64 {
@@ -497,8 +521,10 @@ type Revocation struct {
 	FileId           uint64 `protobuf:"varint,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	Revision         uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	RevisionUnixNano int64  `protobuf:"fixed64,7,opt,name=revision_unix_nano,json=revisionUnixNano,proto3" json:"revision_unix_nano,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A PurgeSuperseded has the result of packVersions, and its before_unix_nano in revision_unix_nano.
+	PurgedVersions []byte `protobuf:"bytes,130,opt,name=purged_versions,json=purgedVersions,proto3" json:"purged_versions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Revocation) Reset() {
@@ -578,6 +604,13 @@ func (x *Revocation) GetRevisionUnixNano() int64 {
 		return x.RevisionUnixNano
 	}
 	return 0
+}
+
+func (x *Revocation) GetPurgedVersions() []byte {
+	if x != nil {
+		return x.PurgedVersions
+	}
+	return nil
 }
 
 // Attributes is the compact form of api.Attributes.
@@ -666,7 +699,7 @@ type Node struct {
 	// The packed block list of a short file. A longer one has a PagedContent.
 	Blocks []byte `protobuf:"bytes,12,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	// Set if this revision is counted in the reference counts. A revision that
-	// inherits its content, such as a move, is not: a file's revisions are purged together.
+	// inherits its content, such as a move, is not: it is purged together with the revision that is.
 	HoldsReferences bool        `protobuf:"varint,13,opt,name=holds_references,json=holdsReferences,proto3" json:"holds_references,omitempty"`
 	Attributes      *Attributes `protobuf:"bytes,14,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	ConflictOf      uint64      `protobuf:"varint,15,opt,name=conflict_of,json=conflictOf,proto3" json:"conflict_of,omitempty"`
@@ -676,8 +709,11 @@ type Node struct {
 	ParentIncarnation uint64 `protobuf:"varint,17,opt,name=parent_incarnation,json=parentIncarnation,proto3" json:"parent_incarnation,omitempty"`
 	IsDeleted         bool   `protobuf:"varint,18,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	IsPurged          bool   `protobuf:"varint,19,opt,name=is_purged,json=isPurged,proto3" json:"is_purged,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Added in version 4. PurgeSuperseded sets the first in each revision of a version, and the second in place of holds_references.
+	IsContentPurged       bool `protobuf:"varint,130,opt,name=is_content_purged,json=isContentPurged,proto3" json:"is_content_purged,omitempty"`
+	HasReleasedReferences bool `protobuf:"varint,131,opt,name=has_released_references,json=hasReleasedReferences,proto3" json:"has_released_references,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -839,6 +875,20 @@ func (x *Node) GetIsDeleted() bool {
 func (x *Node) GetIsPurged() bool {
 	if x != nil {
 		return x.IsPurged
+	}
+	return false
+}
+
+func (x *Node) GetIsContentPurged() bool {
+	if x != nil {
+		return x.IsContentPurged
+	}
+	return false
+}
+
+func (x *Node) GetHasReleasedReferences() bool {
+	if x != nil {
+		return x.HasReleasedReferences
 	}
 	return false
 }
@@ -1161,6 +1211,7 @@ type BlockReference struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ReferenceCount uint64                 `protobuf:"varint,1,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"`
 	Size           uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	IsCounted      bool                   `protobuf:"varint,3,opt,name=is_counted,json=isCounted,proto3" json:"is_counted,omitempty"` // Added in version 4; see quota.go.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1209,11 +1260,18 @@ func (x *BlockReference) GetSize() uint32 {
 	return 0
 }
 
+func (x *BlockReference) GetIsCounted() bool {
+	if x != nil {
+		return x.IsCounted
+	}
+	return false
+}
+
 var File_internal_metadata_journal_journalpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\x1a/internal/metadata/journal/journalpb/split.proto\"\xe8\x03\n" +
+	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a/internal/metadata/journal/journalpb/split.proto\"\xe8\x03\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -1237,7 +1295,7 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\"\n" +
 	"\rfile_id_floor\x18\x05 \x01(\x04R\vfileIdFloor\x12\x19\n" +
 	"\bis_child\x18\x06 \x01(\bR\aisChild\x12J\n" +
-	"\x10adopted_children\x18\a \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\x0fadoptedChildren\"\xa4\x02\n" +
+	"\x10adopted_children\x18\a \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\x0fadoptedChildren\"\xb2\x03\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -1248,7 +1306,13 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\vowner_count\x18\x06 \x01(\rR\n" +
 	"ownerCount\x12\x1d\n" +
 	"\n" +
-	"lock_count\x18\a \x01(\rR\tlockCount\x12$\n" +
+	"lock_count\x18\a \x01(\rR\tlockCount\x12 \n" +
+	"\vis_archived\x18\x82\x01 \x01(\bR\n" +
+	"isArchived\x12)\n" +
+	"\x10rename_unix_nano\x18\x83\x01 \x01(\x10R\x0erenameUnixNano\x12?\n" +
+	"\n" +
+	"accounting\x18\x84\x01 \x01(\v2\x1e.tessera.journal.v1.AccountingR\n" +
+	"accounting\x12$\n" +
 	"\x0elast_purge_seq\x18\b \x01(\x04R\flastPurgeSeq\x12%\n" +
 	"\x0ehistory_number\x18\x0f \x01(\x04R\rhistoryNumber\"\x80\x01\n" +
 	"\x04Join\x12$\n" +
@@ -1258,7 +1322,7 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\x16first_commit_unix_nano\x18\x03 \x01(\x10R\x13firstCommitUnixNano\"M\n" +
 	"\fRoleVersions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
-	"\rwrite_version\x18\x02 \x01(\x04R\fwriteVersion\"\xe0\x01\n" +
+	"\rwrite_version\x18\x02 \x01(\x04R\fwriteVersion\"\x8a\x02\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12$\n" +
@@ -1267,14 +1331,15 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\frole_version\x18\x04 \x01(\x04R\vroleVersion\x12\x17\n" +
 	"\afile_id\x18\x05 \x01(\x04R\x06fileId\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12,\n" +
-	"\x12revision_unix_nano\x18\a \x01(\x10R\x10revisionUnixNano\"\x8f\x01\n" +
+	"\x12revision_unix_nano\x18\a \x01(\x10R\x10revisionUnixNano\x12(\n" +
+	"\x0fpurged_versions\x18\x82\x01 \x01(\fR\x0epurgedVersions\"\x8f\x01\n" +
 	"\n" +
 	"Attributes\x12#\n" +
 	"\rmtime_seconds\x18\x01 \x01(\x03R\fmtimeSeconds\x12\x1f\n" +
 	"\vmtime_nanos\x18\x02 \x01(\rR\n" +
 	"mtimeNanos\x12#\n" +
 	"\ris_executable\x18\x03 \x01(\bR\fisExecutable\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\tR\x06target\"\xc6\x04\n" +
+	"\x06target\x18\x04 \x01(\tR\x06target\"\xac\x05\n" +
 	"\x04Node\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x0e\n" +
@@ -1300,7 +1365,9 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\x12parent_incarnation\x18\x11 \x01(\x04R\x11parentIncarnation\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x12 \x01(\bR\tisDeleted\x12\x1b\n" +
-	"\tis_purged\x18\x13 \x01(\bR\bisPurged\"<\n" +
+	"\tis_purged\x18\x13 \x01(\bR\bisPurged\x12+\n" +
+	"\x11is_content_purged\x18\x82\x01 \x01(\bR\x0fisContentPurged\x127\n" +
+	"\x17has_released_references\x18\x83\x01 \x01(\bR\x15hasReleasedReferences\"<\n" +
 	"\x04Link\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x1b\n" +
 	"\tstart_seq\x18\x02 \x01(\x04R\bstartSeq\";\n" +
@@ -1326,10 +1393,12 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
 	"\vblock_count\x18\x02 \x01(\rR\n" +
 	"blockCount\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"M\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"l\n" +
 	"\x0eBlockReference\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04sizeBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x1d\n" +
+	"\n" +
+	"is_counted\x18\x03 \x01(\bR\tisCountedBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_metadata_journal_journalpb_state_proto_rawDescOnce sync.Once
@@ -1361,16 +1430,18 @@ var file_internal_metadata_journal_journalpb_state_proto_goTypes = []any{
 	(*BlockReference)(nil), // 13: tessera.journal.v1.BlockReference
 	(*SplitStatus)(nil),    // 14: tessera.journal.v1.SplitStatus
 	(*ChildRecord)(nil),    // 15: tessera.journal.v1.ChildRecord
+	(*Accounting)(nil),     // 16: tessera.journal.v1.Accounting
 }
 var file_internal_metadata_journal_journalpb_state_proto_depIdxs = []int32{
 	14, // 0: tessera.journal.v1.ShardState.split_status:type_name -> tessera.journal.v1.SplitStatus
 	15, // 1: tessera.journal.v1.History.adopted_children:type_name -> tessera.journal.v1.ChildRecord
-	6,  // 2: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	16, // 2: tessera.journal.v1.Head.accounting:type_name -> tessera.journal.v1.Accounting
+	6,  // 3: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_state_proto_init() }
@@ -1378,6 +1449,7 @@ func file_internal_metadata_journal_journalpb_state_proto_init() {
 	if File_internal_metadata_journal_journalpb_state_proto != nil {
 		return
 	}
+	file_internal_metadata_journal_journalpb_administration_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

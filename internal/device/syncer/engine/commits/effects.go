@@ -70,6 +70,8 @@ func (c *Queue) handleRefusal(commit *statedb.PendingCommit, problem *api.Proble
 			if problem.OperationIndex != nil && *problem.OperationIndex == index {
 				problem.OperationIndex = new(index - 1)
 			}
+		case isLikelyOverQuota(commit, problem, index):
+			c.Queue.HandleFailure(node, problem)
 		case canShrink, problem.OperationIndex != nil && *problem.OperationIndex != index:
 			c.Queue.PushNode(node)
 		case problem.Code == api.CodeMissingBlocks:
@@ -83,12 +85,22 @@ func (c *Queue) handleRefusal(commit *statedb.PendingCommit, problem *api.Proble
 	}
 }
 
+// isLikelyOverQuota reports whether the operation at index follows one that a quota has refused, and has at least half
+// its size. Delaying those too takes one commit for each halving of the size, instead of one for each file.
+func isLikelyOverQuota(commit *statedb.PendingCommit, problem *api.Problem, index int) bool {
+	if problem.Code != api.CodeQuotaExceeded || problem.OperationIndex == nil || index <= *problem.OperationIndex || commit.Operations[index].Op != api.OpPut {
+		return false
+	}
+	refused, later := commit.Effects[max(*problem.OperationIndex, 0)].Synced, commit.Effects[index].Synced
+	return refused != nil && later != nil && later.Size > refused.Size/2
+}
+
 // The server does not record some refusals under the idempotency key, and then refuses a cancellation too.
 // A delayed attempt of that commit can be applied later. It is then this device's save, and no concurrent one.
 
 // recordRefusedSaves runs when the engine gives up commit.
 func (c *Queue) recordRefusedSaves(commit *statedb.PendingCommit, problem *api.Problem) {
-	if problem.Code != api.CodeForbidden && problem.Code != api.CodeStorageFull {
+	if problem.Code != api.CodeForbidden && !problem.Code.IsOutOfSpace() {
 		return
 	}
 	for index, effect := range commit.Effects {

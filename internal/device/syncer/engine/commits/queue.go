@@ -124,7 +124,7 @@ func (c *Queue) sendCommit(ctx context.Context, commit *statedb.PendingCommit) (
 		return c.cancelCommit(ctx, request, errors.Join(err, errCommitCanceled))
 	case len(request.Blocks) > 0 && (code == api.CodeStorageFull || code == api.CodeInvalidBlock || code == api.CodeTooLarge):
 		return c.sendCommit(ctx, commit)
-	case code == api.CodeMissingBlocks || code == api.CodeStorageFull || errors.Is(err, client.ErrProxyBodyLimit):
+	case code == api.CodeMissingBlocks || code.IsOutOfSpace() || errors.Is(err, client.ErrProxyBodyLimit):
 		return c.cancelCommit(ctx, request, err)
 	}
 	return result, err
@@ -195,7 +195,7 @@ func isRefusalOfOperations(problem *api.Problem) bool {
 	case api.CodeUnauthenticated, api.CodeNamespaceNotFound, api.CodeHistoryMismatch, api.CodeOverloaded:
 		return false
 	}
-	return problem.Status < http.StatusInternalServerError || problem.Code == api.CodeStorageFull
+	return problem.Status < http.StatusInternalServerError || problem.Code.IsOutOfSpace()
 }
 
 // SealBatch makes the open batch the pending commit, unless it is empty. It reports whether it did. The caller then saves the state.

@@ -1,0 +1,219 @@
+package journal
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+)
+
+// A version is a revision that gave a file its content, together with the following revisions that inherit that content,
+// such as moves. The next version supersedes it. LIST_SUPERSEDED plans a purge, and PurgeSuperseded checks each version
+// again and releases its blocks. Invariants:
+//
+//  1. The last version of a file is never purged, even if the file is deleted.
+//  2. Only the content becomes unreadable. The journal and the listings at earlier seqs do not change, so no device takes a purge for a deletion.
+//  3. The revision that holds the references is purged last, and stays recognizable, so the order of purges does not matter.
+//
+// journal/purge-of-superseded-versions.md has the alternatives.
+
+const (
+	// A command starts no further revision once it has this many writes, and a plan once it has this many lookups.
+	maxSupersededWrites  = 4096
+	maxSupersededLookups = 1 << 15
+	// timeCheckModulus is a prime whose residues take two bytes as varints.
+	timeCheckModulus = 16381
+)
+
+// supersessionRules decides which versions of one namespace may be purged.
+type supersessionRules struct {
+	*view
+	beforeUnixNano int64
+	// isInConflict has both files of each open conflict.
+	isInConflict map[uint64]bool
+	// isMarkedSave has the file ID and the revision of the save of each open mark.
+	isMarkedSave map[[2]uint64]bool
+	// markedSeqs holds, in ascending order, the seq from which each open mark would restore its document.
+	// A document may have several files, so all versions of such a seq are kept.
+	markedSeqs []uint64
+}
+
+func (v *view) loadSupersessionRules(beforeUnixNano int64) *supersessionRules {
+	rules := &supersessionRules{view: v, beforeUnixNano: beforeUnixNano, isInConflict: map[uint64]bool{}, isMarkedSave: map[[2]uint64]bool{}}
+	for key := range scanPrefix(v.state, newKey(prefixConflict, v.namespace)) {
+		_, fileID := cutLastInteger(key)
+		if conflictCopy := v.findByID(fileID); conflictCopy != nil {
+			rules.isInConflict[fileID], rules.isInConflict[conflictCopy.ConflictOf] = true, true
+		}
+	}
+	for key, mark := range decodeRecords[journalpb.Mark](scanPrefix(v.state, newKey(prefixMark, v.namespace))) {
+		remainder, revision := cutLastInteger(key)
+		_, fileID := cutLastInteger(remainder)
+		if superseded := v.withSeq(revision).getNode(fileID); superseded != nil {
+			rules.markedSeqs = append(rules.markedSeqs, v.findLastCurrentSeq(superseded, mark.Revision))
+		}
+		rules.isMarkedSave[[2]uint64{mark.FileId, mark.Revision}] = true
+	}
+	slices.Sort(rules.markedSeqs)
+	return rules
+}
+
+// findPurgeableRevisions returns the unpurged revisions of the version that starts with first, oldest first, or nil if it must be kept.
+func (r *supersessionRules) findPurgeableRevisions(first *node) []*node {
+	if !first.GetHoldsReferences() || first.Size == 0 || first.TimeUnixNano > r.beforeUnixNano || r.isInConflict[first.FileId] {
+		return nil
+	}
+	successor, revisions := r.getNode(first.FileId), []*node{first}
+	if successor == nil || successor.IsPurged {
+		return nil
+	}
+	lower, upper := newKey(prefixOldNode, r.namespace, first.FileId, first.Revision+1), newKey(prefixOldNode, r.namespace, first.FileId+1)
+	for _, later := range decodeRecords[node](r.state.Scan(lower, upper)) {
+		if later.HoldsReferences || later.HasReleasedReferences {
+			successor = later
+			break
+		}
+		if !later.IsDeleted && !later.IsContentPurged {
+			revisions = append(revisions, later)
+		}
+	}
+	markIndex, _ := slices.BinarySearch(r.markedSeqs, first.Revision)
+	isMarked := markIndex < len(r.markedSeqs) && r.markedSeqs[markIndex] < successor.Revision ||
+		slices.ContainsFunc(revisions, func(revision *node) bool { return r.isMarkedSave[[2]uint64{revision.FileId, revision.Revision}] })
+	if isMarked || !successor.HoldsReferences && !successor.HasReleasedReferences || successor.TimeUnixNano > r.beforeUnixNano {
+		return nil
+	}
+	return revisions
+}
+
+// listSuperseded adds the first revision of each purgeable version at or beneath query.Path. A deleted file is where it last was.
+// A position is the ID of the entry at that path, and the file ID and revision with which the page starts.
+func (v *view) listSuperseded(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	_, token, reason := v.parsePageToken(query)
+	if reason != nil {
+		return reason
+	}
+	if query.PageToken == "" {
+		selected, reason := v.selectEntry(query.FileId, query.Path)
+		if reason != nil {
+			return reason
+		}
+		token.position = string(appendInteger(nil, selected.FileId))
+	} else if len(token.position) != 3*integerSize {
+		return newRefusal(api.CodeInvalidRequest, "page_token is not the next_page_token of a list of superseded versions")
+	}
+	selectedID, prefix := binary.BigEndian.Uint64([]byte(token.position)), newKey(prefixOldNode, v.namespace)
+	lower, upper := append(slices.Clone(prefix), token.position[integerSize:]...), kv.PrefixEnd(prefix)
+	if selected := v.getNode(selectedID); selected != nil && selected.Kind != kindDirectory {
+		if upper = newKey(prefixOldNode, v.namespace, selectedID+1); query.PageToken == "" {
+			lower = newKey(prefixOldNode, v.namespace, selectedID)
+		} else if string(lower) >= string(upper) {
+			return nil
+		}
+	}
+	rules := v.loadSupersessionRules(query.TimeUnixNano)
+	lookupLimit := v.state.lookupCount + maxSupersededLookups
+	var file *entry
+	for key, first := range decodeRecords[node](v.state.Scan(lower, upper)) {
+		if v.state.lookupCount > lookupLimit || len(answer.Entries) == getLimit(query, api.MaxListLimit) {
+			answer.NextPageToken = pageToken{seq: v.seq, position: token.position[:integerSize] + string(key[len(prefix):])}.String()
+			break
+		}
+		if !first.HoldsReferences {
+			continue
+		}
+		if file == nil || file.FileId != first.FileId {
+			file = v.findLastState(first.FileId)
+		}
+		if file.isWithin(selectedID) && rules.findPurgeableRevisions(first) != nil {
+			first.Name, first.ParentId, first.Blocks, first.ContentId = file.Name, file.ParentId, nil, nil
+			appendFileInfo(answer, &entry{node: first, parent: file.parent}, first.Op)
+		}
+	}
+	return nil
+}
+
+func getTimeCheck(revision *node) uint32 {
+	return uint32(uint64(revision.TimeUnixNano)%timeCheckModulus) + 1
+}
+
+// purgeSuperseded skips the versions that must be kept or are purged. It sets HasMore if it must be repeated.
+func (t *transaction) purgeSuperseded(purge *journalpb.PurgeSuperseded) *refusal {
+	if !t.command.IsAdministrator {
+		return newAdministratorRequired(t.command.User)
+	}
+	rules := t.loadSupersessionRules(purge.BeforeUnixNano)
+	var purged []*journalpb.SupersededVersion
+	for _, version := range purge.Versions {
+		first := getRecord[node](t.state, newKey(prefixOldNode, t.namespace, version.FileId, version.Revision))
+		revisions := rules.findPurgeableRevisions(first)
+		if revisions == nil || version.TimeCheck != 0 && version.TimeCheck != getTimeCheck(first) {
+			continue
+		}
+		if t.result.HasMore = !t.purgeVersion(revisions); t.result.HasMore {
+			break
+		}
+		t.addFileResult(first)
+		purged = append(purged, &journalpb.SupersededVersion{FileId: first.FileId, Revision: first.Revision, TimeCheck: getTimeCheck(first)})
+	}
+	if t.isRepeatedPurge = len(purged) == 0; !t.isRepeatedPurge && t.command.User != "" {
+		t.revocation = &journalpb.Revocation{PurgedVersions: packVersions(purged), RevisionUnixNano: purge.BeforeUnixNano}
+	}
+	return nil
+}
+
+// purgeVersion returns false if the command has reached its bound before the first of revisions.
+func (t *transaction) purgeVersion(revisions []*node) (isComplete bool) {
+	for _, revision := range slices.Backward(revisions) {
+		if len(t.buffer.writes) >= maxSupersededWrites {
+			return false
+		}
+		if revision.IsContentPurged = true; revision.HoldsReferences {
+			t.adjustContentReferences(revision, -1)
+			revision.HoldsReferences, revision.HasReleasedReferences = false, true
+			if isPaged(revision) || t.hasMarkedBlocks {
+				t.startErasure()
+			}
+		}
+		t.storeNode(newKey(prefixOldNode, t.namespace, revision.FileId, revision.Revision), revision)
+	}
+	return true
+}
+
+// packVersions encodes each version as three varints: the differences from the previous file ID and revision, and the time check.
+func packVersions(versions []*journalpb.SupersededVersion) (packed []byte) {
+	var previous *journalpb.SupersededVersion
+	for _, version := range versions {
+		packed = binary.AppendVarint(packed, int64(version.FileId-previous.GetFileId()))
+		packed = binary.AppendVarint(packed, int64(version.Revision-previous.GetRevision()))
+		packed, previous = binary.AppendUvarint(packed, uint64(version.TimeCheck)), version
+	}
+	return packed
+}
+
+// UnpackVersions decodes Revocation.PurgedVersions. It returns nil for malformed input.
+func UnpackVersions(packed []byte) (versions []*journalpb.SupersededVersion) {
+	var previous *journalpb.SupersededVersion
+	for len(packed) > 0 {
+		fileDelta, fileSize := binary.Varint(packed)
+		revisionDelta, revisionSize := binary.Varint(packed[max(fileSize, 0):])
+		timeCheck, checkSize := binary.Uvarint(packed[max(fileSize, 0)+max(revisionSize, 0):])
+		if min(fileSize, revisionSize, checkSize) <= 0 || timeCheck == 0 || timeCheck > timeCheckModulus {
+			return nil
+		}
+		previous = &journalpb.SupersededVersion{
+			FileId: previous.GetFileId() + uint64(fileDelta), Revision: previous.GetRevision() + uint64(revisionDelta), TimeCheck: uint32(timeCheck),
+		}
+		versions, packed = append(versions, previous), packed[fileSize+revisionSize+checkSize:]
+	}
+	return versions
+}
+
+func checkContentNotPurged(file *node) *refusal {
+	if file.IsContentPurged {
+		return newRefusal(api.CodePurged, "the content of revision %d of %q was purged by an administrator", file.Revision, file.Name)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+)
+
+const supersededFeature = "a purge of superseded versions"
+
+// ListSuperseded lists the versions at or beneath an entry that PurgeSuperseded would purge, each with the last path of
+// its file and without its content. A page may be empty and still have a successor.
+func (c *Client) ListSuperseded(ctx context.Context, scope Scope, selector Selector, before time.Time, pagination Pagination) (api.Listing, error) {
+	if err := c.checkAdministrationVersion(supersededFeature); err != nil {
+		return api.Listing{}, err
+	}
+	query := selector.newQuery(journalpb.Query_LIST_SUPERSEDED)
+	query.TimeUnixNano = clampToUnixNano(before)
+	return c.queryListing(ctx, scope, query, pagination)
+}
+
+// PurgeSuperseded requires Scope.IsAdministrator. The caller then calls FinishNamespacePurges.
+func (c *Client) PurgeSuperseded(ctx context.Context, scope Scope, versions []api.Version, before time.Time) (api.PurgeSupersededResult, error) {
+	if err := c.checkAdministrationVersion(supersededFeature); err != nil {
+		return api.PurgeSupersededResult{}, err
+	}
+	purge := &journalpb.PurgeSuperseded{BeforeUnixNano: clampToUnixNano(before), Versions: convertAll(versions, func(version api.Version) *journalpb.SupersededVersion {
+		return &journalpb.SupersededVersion{FileId: uint64(version.FileID), Revision: uint64(version.Revision)}
+	})}
+	result, err := c.executeSupersededPurge(ctx, scope, purge)
+	purged := make([]api.Version, len(result.GetFileIds()))
+	for index := range purged {
+		purged[index] = api.Version{FileID: api.FileID(result.FileIds[index]), Revision: api.Seq(result.Revisions[index])}
+	}
+	return api.PurgeSupersededResult{Purged: purged, HasMore: result.GetHasMore()}, err
+}
+
+func (c *Client) executeSupersededPurge(ctx context.Context, scope Scope, purge *journalpb.PurgeSuperseded) (*journalpb.Result, error) {
+	encoded, err := purge.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	command := scope.newCommand(scope.IdempotencyKey)
+	command.RequestDigest, command.Action = computeRequestDigest(append([]byte("superseded:"), encoded...)), &journalpb.Command_PurgeSuperseded{PurgeSuperseded: purge}
+	return c.executeInNamespace(ctx, command)
+}
+
+// replaySupersededPurge is ReplayRevocation for Revocation.PurgedVersions. A version whose successor the new history lacks is kept.
+func (c *Client) replaySupersededPurge(ctx context.Context, namespace api.NamespaceID, revocation *Revocation) error {
+	if err := c.checkAdministrationVersion(supersededFeature); err != nil {
+		return api.NewProblem(api.CodeInvalidState, "%v", err)
+	}
+	purge := &journalpb.PurgeSuperseded{Versions: journal.UnpackVersions(revocation.PurgedVersions), BeforeUnixNano: revocation.RevisionUnixNano}
+	for hasMore := len(purge.Versions) > 0; hasMore; {
+		result, err := c.executeSupersededPurge(ctx, Scope{Namespace: namespace, IsAdministrator: true}, purge)
+		if api.GetCode(err) == api.CodeNamespaceNotFound {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		hasMore = result.HasMore
+	}
+	return c.FinishNamespacePurges(ctx, namespace)
+}
