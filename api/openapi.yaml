@@ -81,6 +81,81 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "404": {$ref: "#/components/responses/NotFound"}
         "default": {$ref: "#/components/responses/Failure"}
+    patch:
+      operationId: updateNamespace
+      tags: [Namespaces]
+      summary: Rename, archive or unarchive a namespace, or set its quota
+      description: >-
+        Owners and administrators; `quota_bytes` requires an administrator. A home namespace cannot be renamed. The first
+        quota of a namespace waits for a count of its blocks, which a repeated request continues.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/UpdateNamespaceRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/NamespaceSummary"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/summary:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: getNamespaceSummary
+      tags: [Namespaces]
+      summary: Describe a namespace to a member or an administrator
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/NamespaceSummary"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/usage:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: measureUsage
+      tags: [Namespaces]
+      summary: Measure the distinct blocks of a namespace
+      description: Members and administrators. It takes time in proportion to the number of revisions.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Usage"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/namespaces:
+    get:
+      operationId: listAllNamespaces
+      tags: [Namespaces]
+      summary: List the namespaces of all users, by ID
+      description: Administrators only.
+      parameters:
+        - {name: query, in: query, description: "A part of the name, in any case, or the ID.", schema: {type: string}}
+        - {name: member, in: query, description: A user who has a role of their own in the namespace., schema: {type: string}}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/page_token"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/NamespaceSummaryPage"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/members:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -300,6 +375,58 @@ paths:
           description: OK
           content:
             application/json: {schema: {$ref: "#/components/schemas/FileResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/superseded:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listSuperseded
+      tags: [Files]
+      summary: List the superseded versions that a purge would erase
+      description: >-
+        Administrators only. Each entry has the last path of its file, and no content. A page may be empty and still have a
+        `next_page_token`.
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - {name: file_id, in: query, description: "A file or directory, in place of `path`.", schema: {$ref: "#/components/schemas/FileID"}}
+        - {name: before, in: query, required: true, description: The latest time at which a listed version was superseded., schema: {type: string, format: date-time}}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/page_token"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/superseded/purge:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: purgeSuperseded
+      tags: [Files]
+      summary: Erase the content of superseded versions
+      description: >-
+        Irreversible. Administrators only, and only while the setting `purge.enabled` is true. It skips each version that
+        the list of superseded versions would not have now.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/PurgeSupersededRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PurgeSupersededResult"}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -1007,6 +1134,7 @@ paths:
       summary: List users by name
       description: Administrators only.
       parameters:
+        - {name: query, in: query, description: "A part of the name, in any case.", schema: {type: string}}
         - $ref: "#/components/parameters/after_name"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -1960,7 +2088,7 @@ components:
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     StorageFull:
-      description: "`storage_full`: too few nodes have free space."
+      description: "`storage_full`: too few nodes have free space. `quota_exceeded`: the change does not fit in the quota, or the user has too many uncommitted bytes."
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Failure:
@@ -2005,7 +2133,8 @@ components:
       enum: [invalid_request, invalid_path, invalid_block, unauthenticated, forbidden, not_found,
         namespace_not_found, method_not_allowed, already_exists, invalid_state, future_cursor, history_mismatch,
         missing_blocks, purged, conflict, too_large, range_not_satisfiable, idempotency_key_reused, locked,
-        precondition_required, overloaded, internal, block_lost, unavailable, storage_full, upgrade_pending]
+        precondition_required, overloaded, internal, block_lost, unavailable, storage_full, upgrade_pending,
+        quota_exceeded, namespace_archived]
     BackupPlan:
       description: Describes a backup whose groups are downloaded separately.
       type: object
@@ -2529,6 +2658,7 @@ components:
         conflict_of:
           description: The original's ID while this entry is an unresolved conflict copy.
           allOf: [{$ref: "#/components/schemas/FileID"}]
+        content_purged: {type: boolean, description: "An administrator has purged this superseded version, so reading it gives `purged`."}
     FileInfo:
       description: A FileState with the commit that produced it.
       type: object
@@ -3022,6 +3152,68 @@ components:
           format: date-time
         creator: {type: boolean, description: "In a list, whether the caller created the namespace."}
         unavailable: {type: boolean, description: "In a partial list, the shard has no quorum, and the other fields may be out of date."}
+        archived: {type: boolean, description: The namespace is read-only for every role.}
+        renamed_at: {type: string, format: date-time, description: When the namespace got its name. Absent if that was at its creation.}
+    NamespaceSummary:
+      description: Describes a namespace without its content.
+      type: object
+      required: [id, name, seq, member_count, owners, archived, quota_bytes]
+      properties:
+        id: {$ref: "#/components/schemas/NamespaceID"}
+        name: {type: string}
+        seq: {$ref: "#/components/schemas/Seq"}
+        changed_at: {type: string, format: date-time, description: The time of the last journal entry.}
+        member_count: {type: integer}
+        owners: {type: array, description: At most three owners., items: {type: string}}
+        archived: {type: boolean}
+        quota_bytes: {type: integer, format: int64, description: 0 without a quota.}
+        stored_bytes: {type: integer, format: int64, description: The usage to which a quota applies. Absent if the namespace has never had one.}
+    NamespaceSummaryPage:
+      type: object
+      required: [namespaces]
+      properties:
+        namespaces: {type: array, items: {$ref: "#/components/schemas/NamespaceSummary"}}
+        next_page_token: {type: string}
+    UpdateNamespaceRequest:
+      description: Changes the fields that are present.
+      type: object
+      properties:
+        name: {type: string}
+        archived: {type: boolean}
+        quota_bytes: {type: integer, format: int64, minimum: 0, description: 0 removes the quota.}
+    Usage:
+      description: Counts each distinct block of a namespace once.
+      type: object
+      required: [namespace, name, file_count, current_bytes, historical_bytes, total_bytes, quota_bytes]
+      properties:
+        namespace: {$ref: "#/components/schemas/NamespaceID"}
+        name: {type: string}
+        file_count: {type: integer, format: int64}
+        current_bytes: {type: integer, format: int64, description: The blocks of the existing files.}
+        historical_bytes: {type: integer, format: int64, description: The blocks that only earlier versions and deleted files use.}
+        total_bytes: {type: integer, format: int64}
+        quota_bytes: {type: integer, format: int64, description: 0 without a quota.}
+    Version:
+      description: Names the content that one revision gave a file.
+      type: object
+      required: [file_id, revision]
+      properties:
+        file_id: {$ref: "#/components/schemas/FileID"}
+        revision: {$ref: "#/components/schemas/Seq"}
+    PurgeSupersededRequest:
+      type: object
+      required: [versions, before, history_id, confirm]
+      properties:
+        versions: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/Version"}}
+        before: {type: string, format: date-time, description: A version that was superseded later is skipped.}
+        history_id: {type: string, description: That of the list from which the versions come.}
+        confirm: {type: boolean, description: Must be true.}
+    PurgeSupersededResult:
+      type: object
+      required: [purged, has_more]
+      properties:
+        purged: {type: array, items: {$ref: "#/components/schemas/Version"}}
+        has_more: {type: boolean, description: The request has reached its bound. Repeat it with a new idempotency key.}
     NamespaceList:
       description: Holds every namespace of which the caller is a member.
       type: object
@@ -3242,6 +3434,7 @@ components:
       type: object
       required: [events, has_more]
       properties:
+        last_seq: {type: integer, format: int64, description: The seq of the newest event of the log.}
         events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
         has_more: {type: boolean}
     Ref:

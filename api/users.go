@@ -80,6 +80,8 @@ type AuditEvent struct {
 type AuditPage struct {
 	Events  []AuditEvent `json:"events"`
 	HasMore bool         `json:"has_more"`
+	// LastSeq is that of the newest event of the log.
+	LastSeq uint64 `json:"last_seq,omitempty"`
 }
 
 // ValidateAccountName checks the name of a user or a device. Such names appear in URLs, terminals

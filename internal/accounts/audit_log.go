@@ -23,10 +23,10 @@ func (c *Client) AppendAuditEvents(ctx context.Context, events []*AuditEvent) er
 }
 
 // ListAudit returns up to limit events whose seq exceeds after, oldest first.
-func (c *Client) ListAudit(ctx context.Context, after uint64, limit int) (events []*AuditEvent, hasMore bool, err error) {
+func (c *Client) ListAudit(ctx context.Context, after uint64, limit int) (*controlpb.AuditPage, error) {
 	var page controlpb.AuditPage
-	err = c.control.Router().Call(ctx, clustermap.ControlGroupID, methodListAudit, &controlpb.AuditQuery{After: after, Limit: uint32(limit)}, &page)
-	return page.Events, page.HasMore, err
+	err := c.control.Router().Call(ctx, clustermap.ControlGroupID, methodListAudit, &controlpb.AuditQuery{After: after, Limit: uint32(limit)}, &page)
+	return &page, err
 }
 
 // NewEvent returns the audit event of an action of this device.
@@ -83,10 +83,10 @@ func (s queryService) listAudit(ctx context.Context, query *controlpb.AuditQuery
 	}
 	page := &controlpb.AuditPage{}
 	return page, s.replica.View(func(stored kv.Reader) error {
-		if lastSeq := records.ReadCounter(stored, keyAuditSeq); query.After < lastSeq {
+		if page.LastSeq = records.ReadCounter(stored, keyAuditSeq); query.After < page.LastSeq {
 			limit := min(max(int(query.Limit), 1), api.MaxListLimit)
 			page.Events = records.Scan[AuditEvent](stored, prefixAuditEvent, records.FormatNumberKey(prefixAuditEvent, query.After+1), limit)
-			page.HasMore = len(page.Events) > 0 && page.Events[len(page.Events)-1].Seq < lastSeq
+			page.HasMore = len(page.Events) > 0 && page.Events[len(page.Events)-1].Seq < page.LastSeq
 		}
 		return stored.Err()
 	})

@@ -20,23 +20,14 @@ func init() {
 	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/usage", isAdministrable: true, isLongRunning: true, handle: bindHandler(namespaceEndpoints.measureUsage)})
 }
 
-// getSearchText returns the query parameter of a list that can be searched.
-func (c *call) getSearchText() (string, error) {
-	text := c.query.Get("query")
-	if len(text) > api.MaxNameBytes {
-		return "", api.NewProblem(api.CodeInvalidRequest, "parameter query has %d bytes, the limit is %d", len(text), api.MaxNameBytes)
-	}
-	return text, nil
-}
-
 func (h namespaceEndpoints) listAllNamespaces(ctx context.Context, call *call) error {
 	limit, err := call.getLimit()
 	if err != nil {
 		return err
 	}
-	filter := shard.NamespaceFilter{Member: call.query.Get("member")}
-	if filter.Text, err = call.getSearchText(); err != nil {
-		return err
+	filter := shard.NamespaceFilter{Text: call.query.Get("query"), Member: call.query.Get("member")}
+	if len(filter.Text) > api.MaxNameBytes {
+		return api.NewProblem(api.CodeInvalidRequest, "parameter query has %d bytes, the limit is %d", len(filter.Text), api.MaxNameBytes)
 	}
 	if call.query.Has("member") {
 		if _, err := h.accounts.GetUser(ctx, filter.Member); err != nil {

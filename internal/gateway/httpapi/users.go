@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -13,7 +14,7 @@ import (
 
 func init() {
 	registerEndpoint(endpoint{pattern: "POST /v1/users", access: accessAdministrator, handle: bindHandler(accountEndpoints.createUser)})
-	registerEndpoint(endpoint{pattern: "GET /v1/users", parameters: []string{"after", "limit"}, access: accessAdministrator, handle: bindHandler(accountEndpoints.listUsers)})
+	registerEndpoint(endpoint{pattern: "GET /v1/users", parameters: []string{"after", "limit", "query"}, access: accessAdministrator, handle: bindHandler(accountEndpoints.listUsers)})
 	registerEndpoint(endpoint{pattern: "PATCH /v1/users/{user}", access: accessAdministrator, handle: bindHandler(accountEndpoints.updateUser)})
 	registerEndpoint(endpoint{pattern: "POST /v1/users/{user}/devices", handle: bindHandler(accountEndpoints.createDevice)})
 	registerEndpoint(endpoint{pattern: "GET /v1/users/{user}/devices", handle: bindHandler(accountEndpoints.listDevices)})
@@ -44,8 +45,14 @@ func (h accountEndpoints) listUsers(ctx context.Context, call *call) error {
 	users, err := h.accounts.ListUsers(ctx)
 	after := call.query.Get("after")
 	users = users[sort.Search(len(users), func(index int) bool { return users[index].Name > after }):]
-	page := api.UserList{Users: []api.User{}, HasMore: len(users) > limit}
-	for _, user := range users[:min(limit, len(users))] {
+	page, text := api.UserList{Users: []api.User{}}, api.FoldName(call.query.Get("query"))
+	for _, user := range users {
+		if text != "" && !strings.Contains(api.FoldName(user.Name), text) {
+			continue
+		}
+		if page.HasMore = len(page.Users) == limit; page.HasMore {
+			break
+		}
 		page.Users = append(page.Users, convertUser(user))
 	}
 	return call.writeResult(page, err)
@@ -167,9 +174,9 @@ func (h accountEndpoints) listAuditEvents(ctx context.Context, call *call) error
 	if err != nil {
 		return err
 	}
-	events, hasMore, err := h.accounts.ListAudit(ctx, after, limit)
-	page := api.AuditPage{Events: []api.AuditEvent{}, HasMore: hasMore}
-	for _, event := range events {
+	stored, err := h.accounts.ListAudit(ctx, after, limit)
+	page := api.AuditPage{Events: []api.AuditEvent{}, HasMore: stored.HasMore, LastSeq: stored.LastSeq}
+	for _, event := range stored.Events {
 		page.Events = append(page.Events, api.AuditEvent{
 			Seq: event.Seq, Time: time.UnixMilli(event.UnixMs).UTC(), User: event.User, Device: event.DeviceId,
 			Action: event.Action, Target: event.Target, Detail: event.Detail,

@@ -22,7 +22,10 @@ func TestAdministratorChangesMembersAndBreaksLocksButReadsNoContent(t *testing.T
 	require.NoError(t, err)
 
 	for name, send := range map[string]func() error{
-		"open":    func() error { _, _, err := f.client.OpenFile(f.ctx, administrator, shard.Selector{Path: "secret"}); return err },
+		"open": func() error {
+			_, _, err := f.client.OpenFile(f.ctx, administrator, shard.Selector{Path: "secret"})
+			return err
+		},
 		"tree":    func() error { _, err := f.client.ListTree(f.ctx, administrator, 0, shard.Pagination{}); return err },
 		"journal": func() error { _, err := f.client.ReadJournal(f.ctx, administrator, 0, 0, 0); return err },
 		"blocks":  func() error { _, err := f.client.FindMissingBlocks(f.ctx, administrator, blocks); return err },
