@@ -111,10 +111,11 @@ func TestRetriedCreationReturnsOriginalResultAndIsAuditedOnce(t *testing.T) {
 
 		var actions []string
 		for hasMore := true; hasMore; {
-			var events []*accounts.AuditEvent
-			events, hasMore, err = h.Gateway.Accounts.ListAudit(ctx, uint64(len(actions)), 3)
+			page, err := h.Gateway.Accounts.ListAudit(ctx, uint64(len(actions)), 3)
 			require.NoError(t, err)
-			for _, event := range events {
+			require.EqualValues(t, 4, page.LastSeq)
+			hasMore = page.HasMore
+			for _, event := range page.Events {
 				actions = append(actions, event.Action)
 				require.EqualValues(t, len(actions), event.Seq)
 			}

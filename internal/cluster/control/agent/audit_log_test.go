@@ -13,12 +13,12 @@ import (
 
 // listEventsAfterBootstrap also returns the action of each event.
 func listEventsAfterBootstrap(h *controltest.Harness) (events []*accounts.AuditEvent, actions []string) {
-	events, _, err := h.Gateway.Accounts.ListAudit(h.T.Context(), 1, 100)
+	page, err := h.Gateway.Accounts.ListAudit(h.T.Context(), 1, 100)
 	require.NoError(h.T, err)
-	for _, event := range events {
+	for _, event := range page.Events {
 		actions = append(actions, event.Action)
 	}
-	return events, actions
+	return page.Events, actions
 }
 
 func TestResentAuditEventsAreStoredOnceWithTheirOwnTime(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 func TestJobThatEndsWithoutSuccessHasOneAuditEvent(t *testing.T) {
 	controltest.RunCluster(t, 3, 3, func(t *testing.T, h *controltest.Harness) {
 		ctx := t.Context()
-		initialEvents, _, err := h.Gateway.Accounts.ListAudit(ctx, 0, 100)
+		initialPage, err := h.Gateway.Accounts.ListAudit(ctx, 0, 100)
 		require.NoError(t, err)
 		for _, state := range []api.JobState{api.JobFailed, api.JobSucceeded, api.JobCancelled} {
 			for _, user := range []string{"olga", ""} {
@@ -24,10 +24,10 @@ func TestJobThatEndsWithoutSuccessHasOneAuditEvent(t *testing.T) {
 				}
 			}
 		}
-		events, _, err := h.Gateway.Accounts.ListAudit(ctx, uint64(len(initialEvents)), 100)
+		page, err := h.Gateway.Accounts.ListAudit(ctx, initialPage.LastSeq, 100)
 		require.NoError(t, err)
 		var actual [][3]string
-		for _, event := range events {
+		for _, event := range page.Events {
 			actual = append(actual, [3]string{event.User, event.Action, event.Target})
 		}
 		require.Equal(t, [][3]string{{"olga", "gc.run", "job olga-failed"}, {"olga", "gc.run", "job olga-cancelled"}}, actual)
