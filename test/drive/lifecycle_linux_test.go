@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -137,22 +138,20 @@ func (d *device) mountSmallVolume() {
 	d.t.Cleanup(func() { require.NoError(d.t, unix.Unmount(d.cacheDirectory, unix.MNT_DETACH)) })
 }
 
-// testRendersExceedTheDisk uses the default cache size, which is far above that of the volume.
+// testRendersExceedTheDisk writes faster than the upload limit, with the default cache size, which is far above that of the volume.
 func testRendersExceedTheDisk(t *testing.T, ana, ben *device) {
 	ana.mountSmallVolume()
-	ana.startDrive()
+	ana.startDrive("--upload-limit", "30MB")
 	expected := map[string]string{}
-	for index := range 8 {
-		name := fmt.Sprint(index, ".mov")
-		expected[name] = generateText(index, volumeSize/4)
-		ana.writeFile(name, expected[name])
-		ana.waitUntilSynced()
-		testcluster.WaitUntil(t, "there is space for the next render", func() bool {
-			var volume unix.Statfs_t
-			return unix.Statfs(ana.root, &volume) == nil && int64(volume.Bavail)*volume.Bsize > volumeSize/8*3
-		})
+	for index, size := range []int{8 << 20, 8 << 20, 20 << 20, 2000, 3 << 20, 18 << 20, 8 << 20} {
+		expected[fmt.Sprint(index, ".mov")] = generateText(index, size)
 	}
+	for _, name := range slices.Sorted(maps.Keys(expected)) {
+		ana.writeFile(name, expected[name])
+	}
+	ana.waitUntilSynced()
 	ben.requireRemoteFiles(expected)
+	require.Empty(t, ana.listConflicts())
 }
 
 func testFullDisk(t *testing.T, ana, ben *device) {

@@ -116,6 +116,23 @@ func (n *namespace) RecordNewDirectory(identity uint64) {
 	n.lastEngine.Load().RecordNewDirectory(identity)
 }
 
+func (n *namespace) WaitForSpace(ctx context.Context, size int64) error {
+	return n.drive.throttle.waitForSpace(ctx, size)
+}
+
+// measureReclaimableSpace starts no engine. A stopped one has nothing to upload.
+func (n *namespace) measureReclaimableSpace(ctx context.Context) (space engine.ReclaimableSpace, err error) {
+	if !n.handle.IsOpen() {
+		return engine.ReclaimableSpace{ByteCount: n.drive.budget.GetShareBytes(n.id)}, nil
+	}
+	n.volume.FlushScans()
+	err = n.handle.Call(ctx, func(running *engine.Engine) (err error) {
+		space, err = running.MeasureReclaimableSpace(n.volume.IsFileOpen)
+		return err
+	})
+	return space, err
+}
+
 func (n *namespace) WaitForListing(ctx context.Context, request listings.Request) ([]listings.Entry, error) {
 	running, release, err := n.handle.Acquire(ctx)
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 	drainPollInterval = 50 * time.Millisecond
 	// budgetInterval is the time between two adjustments of the caches to each other and to the free space.
 	budgetInterval = 200 * time.Millisecond
+	// measurementTimeout bounds the wait of measureReclaimableSpace for an engine that is in a request to the server.
+	measurementTimeout = 2 * time.Second
 	// stateCheckInterval is the time between two calls of checkStateDirectory.
 	stateCheckInterval = 200 * time.Millisecond
 )
@@ -39,6 +42,8 @@ type drive struct {
 	logger                     *slog.Logger
 	cache                      *readcache.Cache
 	budget                     *stub.Budget
+	cacheSize                  int64
+	throttle                   *writeThrottle
 	filesystem                 *fusefs.Filesystem
 	catalog                    *catalog
 	// stateInfo identifies the state directory that this run has locked.
@@ -60,9 +65,10 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 	if d.stateInfo, err = os.Stat(d.stateDirectory); err != nil {
 		return err
 	}
-	cacheSize := cmp.Or(config.CacheSize, DefaultCacheSize)
-	d.budget = stub.NewBudget(getBudgetLimit(cacheSize))
-	if d.cache, err = readcache.Open(readcache.Config{Directory: filepath.Join(d.stateDirectory, "blocks"), Size: cacheSize, Server: manager.GetClient()}); err != nil {
+	d.cacheSize = cmp.Or(config.CacheSize, DefaultCacheSize)
+	d.budget = stub.NewBudget(getBudgetLimit(d.cacheSize))
+	d.throttle = newWriteThrottle(d.stateDirectory, d.measureReclaimableSpace, d.adjustCacheSize)
+	if d.cache, err = readcache.Open(readcache.Config{Directory: filepath.Join(d.stateDirectory, "blocks"), Size: d.cacheSize, Server: manager.GetClient()}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.cache.Close()) }()
@@ -73,7 +79,11 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 	d.catalog = newCatalog(ctx, d, &tasks)
 	d.filesystem = fusefs.New(d.catalog, d.cache, d.stateDirectory, d.logger)
 	if err = d.catalog.loadNamespaces(); err == nil {
-		tasks.Go(func() { d.adjustCacheSize(ctx, cacheSize) })
+		tasks.Go(func() {
+			for wait.Sleep(ctx, budgetInterval) == nil {
+				d.adjustCacheSize()
+			}
+		})
 		tasks.Go(func() {
 			for wait.Sleep(ctx, stateCheckInterval) == nil {
 				if stateErr = d.checkStateDirectory(); stateErr != nil {
@@ -112,16 +122,31 @@ func (d *drive) serveMount(ctx context.Context, tasks *sync.WaitGroup) error {
 	})
 }
 
-// adjustCacheSize lets disposable content take at most half of the space that nothing else uses. The rest stays for the next save.
-func (d *drive) adjustCacheSize(ctx context.Context, cacheSize int64) {
-	for wait.Sleep(ctx, budgetInterval) == nil {
-		size, hydratedSize := cacheSize, d.budget.GetUsedBytes()
-		if usage, err := vfs.Default.GetDiskUsage(d.stateDirectory); err == nil { // Otherwise a write finds the volume full.
-			size = min(size, (int64(usage.AvailBytes)+hydratedSize+d.cache.GetStatistics().DiskBytes)/2)
-		}
-		d.budget.SetLimitBytes(getBudgetLimit(size), time.Now())
-		d.cache.SetHydratedSize(hydratedSize + cacheSize - size)
+// adjustCacheSize lets disposable content take at most half of the space that nothing else uses, and none while a write waits for space.
+func (d *drive) adjustCacheSize() {
+	size, hydratedSize := d.cacheSize, d.budget.GetUsedBytes()
+	if d.throttle.isWaiting.Load() {
+		size = 0
+	} else if usage, err := vfs.Default.GetDiskUsage(d.stateDirectory); err == nil { // Otherwise a write finds the volume full.
+		size = min(size, (int64(usage.AvailBytes)+hydratedSize+d.cache.GetStatistics().DiskBytes)/2)
 	}
+	d.budget.SetLimitBytes(getBudgetLimit(size), time.Now())
+	d.cache.SetHydratedSize(hydratedSize + d.cacheSize - size)
+}
+
+// measureReclaimableSpace sums the read cache and all namespaces.
+func (d *drive) measureReclaimableSpace(ctx context.Context) (engine.ReclaimableSpace, error) {
+	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
+	defer cancel()
+	total := engine.ReclaimableSpace{ByteCount: d.cache.GetStatistics().DiskBytes}
+	for _, measured := range d.catalog.getNamespaces() {
+		space, err := measured.measureReclaimableSpace(ctx)
+		if err != nil {
+			return total, err
+		}
+		total.ByteCount, total.IsProgressing = total.ByteCount+space.ByteCount, total.IsProgressing || space.IsProgressing
+	}
+	return total, nil
 }
 
 // getBudgetLimit returns the part of cacheSize that complete files may take. The rest stays for reads, however much is written.

@@ -90,6 +90,16 @@ func (b *Budget) GetUsedBytes() int64 {
 	return b.usedBytes
 }
 
+// GetShareBytes returns the Share.ByteCount of namespace.
+func (b *Budget) GetShareBytes(namespace api.NamespaceID) int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if current := b.accounts[namespace]; current != nil {
+		return current.ByteCount
+	}
+	return 0
+}
+
 // AddDirectory counts a directory whose engine starts only when it is used. storedShare is the data of its SharePath, if it has one.
 // startEngine does not block, and is called when the directory has the next file to evict.
 func (b *Budget) AddDirectory(namespace api.NamespaceID, storedShare []byte, startEngine func(), now time.Time) {

@@ -34,6 +34,8 @@ func (s listedStore) GetStallError() error { return s.stallError }
 func (s listedStore) IsReadOnly() bool     { return false }
 func (s listedStore) IsListed(uint64) bool { return true }
 
+func (s listedStore) WaitForSpace(context.Context, int64) error { return nil }
+
 func (s listedStore) Acquire(context.Context) (*stub.Filesystem, func(), error) {
 	return s.stubs, func() {}, nil
 }

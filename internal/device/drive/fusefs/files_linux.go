@@ -243,6 +243,11 @@ func (v *Volume) changeFile(request *requestContext, opened *handle, isTruncatin
 func (f *Filesystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	request, opened, length := f.startRequest(interrupt, &in.InHeader), f.table.getHandle(in.Fh), 0
 	err := opened.node.volume.changeFile(request, opened, false, func(descriptor int) error {
+		if in.WriteFlags&fuse.WRITE_CACHE == 0 { // The kernel waits for the writeback of a mapping when it needs memory.
+			if err := opened.node.volume.store.WaitForSpace(request, int64(len(data))); err != nil {
+				return err
+			}
+		}
 		for length < len(data) {
 			count, err := unix.Pwrite(descriptor, data[length:], int64(in.Offset)+int64(length))
 			if err != nil {
@@ -277,6 +282,11 @@ func (v *Volume) truncateNode(request *requestContext, target *node, opened *han
 func (f *Filesystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	request, opened := f.startRequest(interrupt, &in.InHeader), f.table.getHandle(in.Fh)
 	return f.finishRequest(request, opened.node.volume.changeFile(request, opened, false, func(descriptor int) error {
+		if in.Mode&^unix.FALLOC_FL_KEEP_SIZE == 0 { // The other modes mostly free space.
+			if err := opened.node.volume.store.WaitForSpace(request, int64(in.Length)); err != nil {
+				return err
+			}
+		}
 		return unix.Fallocate(descriptor, in.Mode, int64(in.Offset), int64(in.Length))
 	}))
 }

@@ -23,6 +23,8 @@ func (v *Volume) hydrateFile(request *requestContext, opened *handle, isTruncati
 	var staged stub.Staged
 	if isTruncating || opened.placeholder.Size == 0 {
 		staged, err = v.stubs.StageEmpty(*opened.placeholder)
+	} else if err = v.store.WaitForSpace(request, opened.placeholder.Size); err != nil {
+		return err
 	} else if staged, err = v.stubs.StageContent(request, *opened.placeholder); err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		err = remoteError{err}
 	}

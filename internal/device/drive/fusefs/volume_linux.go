@@ -32,6 +32,8 @@ type Store interface {
 	RecordNewDirectory(identity uint64)
 	// GetStallError returns the error on which a write of the engine's state is blocked, or nil.
 	GetStallError() error
+	// WaitForSpace precedes a write of size bytes, and delays it while uploads are about to free the space. It fails only if ctx ends.
+	WaitForSpace(ctx context.Context, size int64) error
 }
 
 // Volume is one entry of the top directory.
@@ -66,6 +68,11 @@ func (f *Filesystem) AddVolume(store Store) *Volume {
 
 // HasOpenFiles reports whether a process has a file of v open.
 func (v *Volume) HasOpenFiles() bool { return v.handleCount.Load() > 0 }
+
+// IsFileOpen reports whether a process has the file at path open.
+func (v *Volume) IsFileOpen(path string) bool {
+	return len(v.filesystem.table.listHandles(v.filesystem.table.findNode(v.root, path))) > 0
+}
 
 // activate precedes each use of the backing directory. The engine keeps running until request ends.
 func (v *Volume) activate(request *requestContext) error {

@@ -267,6 +267,14 @@ func (s *Store) GetIdleTime(maxIdleTime time.Duration) time.Duration {
 // IsSettled reports whether every file is hashed, and those that are closed are released.
 func (s *Store) IsSettled() bool { return len(s.unsettled) == 0 }
 
+// CountUnsettledBytes returns the size of the files for which IsSettled waits.
+func (s *Store) CountUnsettledBytes() (byteCount int64) {
+	for current := range s.unsettled {
+		byteCount += current.size
+	}
+	return byteCount
+}
+
 // Problem is a retained file that is not known to have the expected bytes.
 type Problem struct {
 	File

@@ -102,6 +102,11 @@ func (p *Policy) isAlwaysComplete(node *tree.Node) bool {
 // isRequired reports whether the remote file node stays complete whatever the budget is.
 func (p *Policy) isRequired(node *tree.Node) bool { return node.IsPinned() || p.isAlwaysComplete(node) }
 
+// IsRetainedAfterUpload reports whether the local file node stays complete once it is in sync.
+func (p *Policy) IsRetainedAfterUpload(node *tree.Node) bool {
+	return node.IsPinned() || node.IsInSync() && p.isAlwaysComplete(node)
+}
+
 // NeedsContent reports whether a download of the remote file node writes its bytes, and no stub. A complete file stays so if its next
 // version fits. A new document is a stub first even if it is pinned, so that a listing never waits for content.
 func (p *Policy) NeedsContent(node *tree.Node) bool {
