@@ -6,4 +6,10 @@
 
 **Cause.** A purge removes the staged pages that share a block with the file. That page had only a block of no revision.
 
-**Decision.** The guarantees now state it. Only a member who received the announcement knows the hash, and that member could already fetch the bytes. The page expires after `gc.grace_period`, as early as the file's own blocks.
+**Fix.** A page that an announcement stages is flagged, and the sweep of any purge of a file removes all such uncommitted pages of the namespace. At first the guarantees only stated the exception.
+
+**Cost.** Another render that is in progress loses its checkpoints. Its sender still has the tokens, and sends those blocks again only if it restarts before the commit. Receivers already deleted all prefetches at a purge.
+
+**Rejected.** Linking a page to its file by upload ID needs that ID in the commit and in every revision, and misses a stream that was abandoned or restarted before the save.
+
+**Test.** `TestPurgeRemovesAnnouncedPages` in the journal, and `TestPurgeEndsAccessToRewrittenBlocks` through the HTTP API.

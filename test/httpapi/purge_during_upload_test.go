@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
@@ -27,4 +30,35 @@ func TestUploadSurvivesThePurgeOfAFileThatSharesABlock(t *testing.T) {
 	owner.send("POST", prefix+"/purge", object{"path": "secret", "confirm": true}).requireStatus(200)
 	finishUpload().requireStatus(201)
 	owner.send("GET", prefix+"/files/unrelated", nil).requireContent(200, 3, content)
+}
+
+func TestPurgeEndsAccessToRewrittenBlocks(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, localcluster.Options{Settings: map[string]string{"purge.enabled": "true"}})
+	sender := cluster.Connect(cluster.AdminToken)
+	namespace := cluster.CreateNamespace(sender, "project")
+	announceBlock := func(path, content string) api.BlockClaim {
+		streamed := block.New([]byte(content))
+		tokens, err := sender.UploadBlocks(t.Context(), namespace, []block.Block{streamed})
+		require.NoError(t, err)
+		claim := api.BlockClaim{Ref: streamed.Ref, Token: tokens[0]}
+		require.NoError(t, sender.AnnounceBlocks(t.Context(), namespace, api.Announcement{UploadID: path, Path: path, Blocks: []api.AnnouncedBlock{{BlockClaim: claim}}}))
+		return claim
+	}
+	fetchBlock := func(claim api.BlockClaim) error {
+		return sender.FetchBlocks(t.Context(), namespace, block.List{claim.Ref}, func(int, []byte) error { return nil })
+	}
+	rewritten, running := announceBlock("render.mov", "first header"), announceBlock("other.mov", "another render")
+	_, err := sender.WriteFile(t.Context(), namespace, "render.mov", 0, []byte("final header"))
+	require.NoError(t, err)
+	require.NoError(t, fetchBlock(rewritten))
+
+	_, err = sender.Purge(t.Context(), namespace, "render.mov")
+	require.NoError(t, err)
+	require.Equal(t, api.CodeNotFound, api.GetCode(fetchBlock(rewritten)))
+
+	put := api.Operation{Op: api.OpPut, Path: "other.mov", Blocks: []api.BlockClaim{running}}
+	_, err = sender.Commit(t.Context(), namespace, client.Commit{Operations: []api.Operation{put}, IdempotencyKey: client.NewIdempotencyKey()})
+	require.NoError(t, err, "a render in progress is committed with its tokens")
+	require.NoError(t, fetchBlock(running))
 }

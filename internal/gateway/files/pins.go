@@ -292,13 +292,17 @@ func (s *Service) stagePage(ctx context.Context, request Request, refs block.Lis
 	if err != nil {
 		return page, err
 	}
+	stage := s.shards.StagePage
+	if request.IsAnnouncement {
+		stage = s.shards.StageAnnouncedPage
+	}
 	err = s.retryStalePins(ctx, func() error {
 		round := s.newPinRound(ctx, request)
 		round.addRefs(proven, chain.PinFromMemory)
 		round.addRefs(claimed, claimedMode)
 		epoch, err := round.waitForEpoch()
 		if err == nil {
-			page, err = s.shards.StagePage(ctx, request.Scope, refs, shard.Pins{Epoch: epoch, IsProven: isProven})
+			page, err = stage(ctx, request.Scope, refs, shard.Pins{Epoch: epoch, IsProven: isProven})
 		}
 		return err
 	})

@@ -54,6 +54,8 @@ type Request struct {
 	Disconnected <-chan struct{}
 	// OtherBaseRevisions is that of shard.Commit.
 	OtherBaseRevisions []api.Seq
+	// IsAnnouncement makes StagePage use shard.Client.StageAnnouncedPage.
+	IsAnnouncement bool
 }
 
 func (r *Request) newCommit(operations ...api.Operation) shard.Commit {

@@ -27,7 +27,9 @@ func (h fileEndpoints) announceBlocks(ctx context.Context, call *call) error {
 		return err
 	}
 	if !announcement.IsAbandoned() {
-		if _, err := h.files.StagePage(ctx, call.newFileRequest(), claims); err != nil {
+		request := call.newFileRequest()
+		request.IsAnnouncement = true
+		if _, err := h.files.StagePage(ctx, request, claims); err != nil {
 			return err
 		}
 	}

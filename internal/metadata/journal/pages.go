@@ -32,6 +32,10 @@ func (t *transaction) stagePage(page *journalpb.StagePage) *refusal {
 	pageHash := computeHash(page.Blocks)
 	if header := t.storePage(pageHash, page.Blocks); header.ReferenceCount == 0 {
 		t.markPageStaged(pageHash, t.leaderTime)
+		if page.IsAnnounced && t.shard.FormatVersion >= 4 {
+			header.IsAnnounced = true
+			t.buffer.setRecord(newHashKey(prefixPageHeader, t.namespace, pageHash), header)
+		}
 	}
 	return nil
 }

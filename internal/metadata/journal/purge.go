@@ -108,6 +108,7 @@ func (t *transaction) purgeFile(purge *journalpb.Purge) *refusal {
 	t.events.Purges = append(t.events.Purges, Purge{Namespace: api.NamespaceID(t.namespace), Seq: t.head.LastPurgeSeq})
 	if t.shard.FormatVersion >= 4 {
 		t.startErasure()
+		t.restartSweep()
 		if isReplay := t.command.User == ""; !isReplay {
 			t.revocation = revocation
 		}

@@ -53,3 +53,20 @@ func TestPurgeMasksTheSizeInLockChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestPurgeRemovesAnnouncedPages(t *testing.T) {
+	f := newFixture(t)
+	rewritten, running, checkpoint := newBlocks("rewritten", 5*block.PageLength), newBlocks("running", 2), newBlocks("checkpoint", 3)
+	for page := range slices.Concat(rewritten, running).Pages() {
+		_, err := f.client.StageAnnouncedPage(f.ctx, f.owner, page, f.newPins())
+		require.NoError(t, err)
+	}
+	upload := f.stagePages("unrelated", checkpoint)
+	f.mustCommit(newPut("secret", 0, newBlocks("secret", 1))) // It shares no block with a page.
+
+	_, err := f.client.Purge(f.ctx, f.owner, "", "secret")
+	require.NoError(t, err)
+	require.NoError(t, f.client.FinishPurges(f.ctx, 0))
+	require.Equal(t, len(checkpoint), len(f.listReferences()))
+	f.mustCommit(upload, newPut("running", 0, running))
+}

@@ -11,6 +11,9 @@ import (
 // An upload stages pages that no commit uses, and their references would keep the blocks of a purged file
 // readable by hash. Erasure therefore marks each block that it releases and that is still referenced. A sweep
 // then removes the namespace's uncommitted pages that contain a marked block, and finally the marks.
+//
+// The sweep also removes every announced page. Its blocks may be those of the purged file that were rewritten before the commit,
+// and nothing links them to that file. An upload that is still running has tokens for its blocks, and needs no such page.
 
 // maxSweptBlocks bounds the block references that one command examines, except for its last page.
 const maxSweptBlocks = 4 * block.PageLength
@@ -19,8 +22,14 @@ const maxSweptBlocks = 4 * block.PageLength
 func (t *transaction) markPurgedBlock(hash block.Hash) {
 	if !t.isVersion1 && t.command.GetCommit() == nil && t.hasUncommittedPages() {
 		t.buffer.setValue(newHashKey(prefixPurgedBlock, t.namespace, hash[:]), nil)
-		t.buffer.setValue(newKey(prefixPurgedBlock, t.namespace), nil)
+		t.restartSweep()
 		t.hasMarkedBlocks = true
+	}
+}
+
+func (t *transaction) restartSweep() {
+	if t.hasUncommittedPages() {
+		t.buffer.setValue(newKey(prefixPurgedBlock, t.namespace), nil)
 	}
 }
 
@@ -73,7 +82,10 @@ func (t *transaction) removeMarkedPages(firstPageHash []byte) {
 			return
 		}
 		packed := t.getPageBlocks(pageHash)
-		blockCount += len(packed) / block.PackedRefSize
+		if blockCount += len(packed) / block.PackedRefSize; t.getPageHeader(pageHash).GetIsAnnounced() {
+			t.removePage(pageHash, false)
+			continue
+		}
 		for ref := range unpackRefs(packed) {
 			if _, isMarked := t.state.Get(newHashKey(prefixPurgedBlock, t.namespace, ref.Hash[:])); isMarked {
 				t.removePage(pageHash, false)

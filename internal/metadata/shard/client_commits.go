@@ -113,7 +113,16 @@ func (c *Client) previewCommit(ctx context.Context, scope Scope, commit Commit, 
 
 // StagePage stores 1 to block.PageLength pinned blocks as a page and returns its hash.
 func (c *Client) StagePage(ctx context.Context, scope Scope, blocks block.List, pins Pins) (block.Hash, error) {
-	page := &journalpb.StagePage{Blocks: blocks.Pack(), Pins: &journalpb.Pins{Epoch: pins.Epoch}}
+	return c.stagePage(ctx, scope, blocks, pins, false)
+}
+
+// StageAnnouncedPage is StagePage for blocks whose hashes other members receive. Any purge of a file removes the page unless it is committed.
+func (c *Client) StageAnnouncedPage(ctx context.Context, scope Scope, blocks block.List, pins Pins) (block.Hash, error) {
+	return c.stagePage(ctx, scope, blocks, pins, true)
+}
+
+func (c *Client) stagePage(ctx context.Context, scope Scope, blocks block.List, pins Pins, isAnnounced bool) (block.Hash, error) {
+	page := &journalpb.StagePage{Blocks: blocks.Pack(), Pins: &journalpb.Pins{Epoch: pins.Epoch}, IsAnnounced: isAnnounced}
 	for _, ref := range blocks {
 		pins.addClaim(page.Pins, ref)
 	}

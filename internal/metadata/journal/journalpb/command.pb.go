@@ -956,6 +956,7 @@ type StagePage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Blocks        []byte                 `protobuf:"bytes,1,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	Pins          *Pins                  `protobuf:"bytes,2,opt,name=pins,proto3" json:"pins,omitempty"`
+	IsAnnounced   bool                   `protobuf:"varint,200,opt,name=is_announced,json=isAnnounced,proto3" json:"is_announced,omitempty"` // Other members are told the hashes of blocks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,6 +1003,13 @@ func (x *StagePage) GetPins() *Pins {
 		return x.Pins
 	}
 	return nil
+}
+
+func (x *StagePage) GetIsAnnounced() bool {
+	if x != nil {
+		return x.IsAnnounced
+	}
+	return false
 }
 
 type CreateNamespace struct {
@@ -2029,10 +2037,11 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x0esource_file_id\x18\x0e \x01(\x04R\fsourceFileId\x120\n" +
 	"\x14other_base_revisions\x18\x0f \x03(\x04R\x12otherBaseRevisions\x12/\n" +
 	"\x13superseded_revision\x18\x10 \x01(\x04R\x12supersededRevision\x12,\n" +
-	"\x12superseded_file_id\x18\x11 \x01(\x04R\x10supersededFileId\"Q\n" +
+	"\x12superseded_file_id\x18\x11 \x01(\x04R\x10supersededFileId\"u\n" +
 	"\tStagePage\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12,\n" +
-	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"%\n" +
+	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\x12\"\n" +
+	"\fis_announced\x18\xc8\x01 \x01(\bR\visAnnounced\"%\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xed\x02\n" +
 	"\tSetMember\x12\x12\n" +

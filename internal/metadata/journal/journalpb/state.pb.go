@@ -1151,6 +1151,7 @@ type PageHeader struct {
 	ReferenceCount uint64                 `protobuf:"varint,1,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"` // Zero while the page is only staged.
 	BlockCount     uint32                 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	Size           int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	IsAnnounced    bool                   `protobuf:"varint,200,opt,name=is_announced,json=isAnnounced,proto3" json:"is_announced,omitempty"` // Any purge of a file in the namespace removes the page while it is only staged.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1204,6 +1205,13 @@ func (x *PageHeader) GetSize() int64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *PageHeader) GetIsAnnounced() bool {
+	if x != nil {
+		return x.IsAnnounced
+	}
+	return false
 }
 
 // BlockReference counts the uses of a block in a namespace.
@@ -1387,13 +1395,14 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\vpage_hashes\x18\x03 \x01(\fR\n" +
 	"pageHashes\x12\x1d\n" +
 	"\n" +
-	"page_sizes\x18\x04 \x03(\x03R\tpageSizes\"j\n" +
+	"page_sizes\x18\x04 \x03(\x03R\tpageSizes\"\x8e\x01\n" +
 	"\n" +
 	"PageHeader\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
 	"\vblock_count\x18\x02 \x01(\rR\n" +
 	"blockCount\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"l\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\"\n" +
+	"\fis_announced\x18\xc8\x01 \x01(\bR\visAnnounced\"l\n" +
 	"\x0eBlockReference\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x1d\n" +
