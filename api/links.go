@@ -46,18 +46,34 @@ type CreateShareLinkRequest struct {
 	FileID FileID `json:"file_id,omitzero"`
 	// LifetimeSeconds is 0 for DefaultLinkLifetime.
 	LifetimeSeconds int64 `json:"lifetime_s,omitempty"`
+	// Label is shown to members and to the link's holder.
+	Label    string `json:"label,omitempty"`
+	Password string `json:"password,omitempty"`
+	// IsUpload makes a link that adds files to a directory, and reads nothing.
+	IsUpload bool `json:"upload,omitzero"`
+	// UploadLimitBytes bounds the total size of those files. It is 0 for DefaultUploadLimitBytes.
+	UploadLimitBytes int64 `json:"upload_limit_bytes,omitzero"`
 }
 
-// ShareLink lets its holder read the current state of a file or directory, wherever it moves
-// in its namespace, for as long as User is an enabled editor or owner.
+// HasOptions reports whether r has a field that needs cluster version 4.
+func (r CreateShareLinkRequest) HasOptions() bool {
+	return r.Label != "" || r.Password != "" || r.IsUpload
+}
+
+// ShareLink lets its holder read the current state of a file or directory, or add files to a directory,
+// wherever it moves in its namespace, for as long as User is an enabled editor or owner.
 type ShareLink struct {
 	ID     string `json:"id"`
 	User   string `json:"user"`
 	FileID FileID `json:"file_id"`
 	// Path is the current path, or the path at creation if the entry is deleted.
-	Path      string    `json:"path"`
-	CreatedAt time.Time `json:"created_at"`
-	ExpiresAt time.Time `json:"expires_at"`
+	Path        string    `json:"path"`
+	CreatedAt   time.Time `json:"created_at"`
+	ExpiresAt   time.Time `json:"expires_at"`
+	Label       string    `json:"label,omitempty"`
+	HasPassword bool      `json:"has_password,omitzero"`
+	// UploadLimitBytes is 0 for a read-only link.
+	UploadLimitBytes int64 `json:"upload_limit_bytes,omitzero"`
 	// InactiveReason says why the link does not work now. It is empty for a link that works.
 	InactiveReason string `json:"inactive_reason,omitempty"`
 	// Token is present only in the reply that creates the link.
@@ -84,6 +100,7 @@ type SharedListing struct {
 	// Name is the name of the entry to which the link points.
 	Name      string    `json:"name"`
 	ExpiresAt time.Time `json:"expires_at"`
+	Label     string    `json:"label,omitempty"`
 	// File is the entry at the requested path, and Children is one page of its children.
 	File          SharedFile   `json:"file"`
 	Children      []SharedFile `json:"children"`

@@ -1383,8 +1383,8 @@ paths:
     post:
       operationId: createShareLink
       tags: [Share links]
-      summary: Create a read-only link to a file or directory
-      description: "For editors and owners. The link for browsers is `GATEWAY/#/shared/TOKEN`."
+      summary: Create a read-only link or an upload link
+      description: "For editors and owners. The link for browsers is `GATEWAY/#/shared/TOKEN`, or `GATEWAY/#/upload/TOKEN` for an upload link."
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
       requestBody:
@@ -1432,6 +1432,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/path_query"
         - $ref: "#/components/parameters/shared_file_id"
+        - $ref: "#/components/parameters/link_key"
         - $ref: "#/components/parameters/page_token"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -1440,6 +1441,7 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/SharedListing"}}
         "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Purged"}
         "default": {$ref: "#/components/responses/Failure"}
@@ -1455,6 +1457,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/path_query"
         - $ref: "#/components/parameters/shared_file_id"
+        - $ref: "#/components/parameters/link_key"
         - $ref: "#/components/parameters/preview"
         - $ref: "#/components/parameters/range"
         - $ref: "#/components/parameters/if_range"
@@ -1465,9 +1468,182 @@ paths:
             application/octet-stream: {schema: {type: string, format: binary}}
         "206": {description: The requested range.}
         "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Purged"}
         "416": {$ref: "#/components/responses/RangeNotSatisfiable"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}/unlock:
+    parameters:
+      - $ref: "#/components/parameters/token"
+    post:
+      operationId: unlockShareLink
+      tags: [Share links]
+      summary: Exchange a link's password for its key
+      description: >-
+        The response also sets a cookie with the key. A gateway accepts 10 wrong passwords for a link, and then one a minute;
+        further attempts get `too_many_attempts` (429).
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/UnlockLinkRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/LinkKey"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}/upload:
+    parameters:
+      - $ref: "#/components/parameters/token"
+    get:
+      operationId: describeUploadLink
+      tags: [Share links]
+      summary: Describe an upload link
+      description: >-
+        A read-only link gives 404 here, as an upload link does at the endpoints that read.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/link_key"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UploadLinkInfo"}}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: checkLinkUpload
+      tags: [Share links]
+      summary: Check that a file would be accepted
+      description: >-
+        It reserves nothing. Send it before the blocks of a file.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/link_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/LinkUploadCheck"}}
+      responses:
+        "204": {description: No content}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "507": {$ref: "#/components/responses/StorageFull"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}/blocks:
+    parameters:
+      - $ref: "#/components/parameters/token"
+    post:
+      operationId: uploadLinkBlocks
+      tags: [Share links]
+      summary: Upload blocks through an upload link
+      description: >-
+        The body is that of `uploadBlocks`. The tokens are valid for this link and 96 hours.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/link_key"
+      requestBody:
+        required: true
+        content:
+          application/vnd.tessera.blocks.v1: {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UploadResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "507": {$ref: "#/components/responses/StorageFull"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}/pages:
+    parameters:
+      - $ref: "#/components/parameters/token"
+    post:
+      operationId: stageLinkPage
+      tags: [Share links]
+      summary: Stage part of a long block list through an upload link
+      description: >-
+        Every block needs its token. The result is valid for this link and 24 hours.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/link_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/StagePageRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/LinkPage"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}/commits:
+    parameters:
+      - $ref: "#/components/parameters/token"
+    post:
+      operationId: commitLinkFile
+      tags: [Share links]
+      summary: Add a file of uploaded blocks to the link's directory
+      description: >-
+        If the name is in use, the file gets a number in its name. `missing_blocks` asks for another upload.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/link_key"
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/LinkCommitRequest"}}
+      responses:
+        "204": {description: The file is saved. The name that it got would reveal the others.}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "507": {$ref: "#/components/responses/StorageFull"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}/files/{path}:
+    parameters:
+      - $ref: "#/components/parameters/token"
+      - {name: path, in: path, required: true, description: "One name, without a slash.", schema: {type: string}}
+    put:
+      operationId: putLinkFile
+      tags: [Share links]
+      summary: Add a file to the link's directory in one request
+      description: >-
+        It needs `Content-Length`, and cannot be resumed. If the name is in use, the file gets a number in its name.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/link_key"
+        - $ref: "#/components/parameters/idempotency_key"
+        - {name: sender, in: query, description: The unverified name that members see., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {schema: {type: string, format: binary}}
+      responses:
+        "204": {description: The file is saved. The name that it got would reveal the others.}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "507": {$ref: "#/components/responses/StorageFull"}
         "default": {$ref: "#/components/responses/Failure"}
   /v1/shared/{token}/archive:
     parameters:
@@ -1481,12 +1657,14 @@ paths:
       parameters:
         - $ref: "#/components/parameters/path_query"
         - $ref: "#/components/parameters/shared_file_id"
+        - $ref: "#/components/parameters/link_key"
       responses:
         "200":
           description: "The archive. A body that is shorter than `Content-Length` is incomplete."
           content:
             application/zip: {schema: {type: string, format: binary}}
         "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/PasswordRequired"}
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "default": {$ref: "#/components/responses/Failure"}
@@ -1940,6 +2118,11 @@ components:
       in: query
       description: "Takes precedence over `path`."
       schema: {$ref: "#/components/schemas/FileID"}
+    link_key:
+      name: Tessera-Link-Key
+      in: header
+      description: The result of `unlockShareLink`, for a link with a password. Its cookie serves as well.
+      schema: {type: string}
     shared_file_id:
       name: file_id
       in: query
@@ -2059,6 +2242,10 @@ components:
       description: "`future_cursor`, `history_mismatch`, `missing_blocks`, `already_exists`, `invalid_state`, or `upgrade_pending` for a feature that waits for `tessera cluster finalize`."
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    PasswordRequired:
+      description: "`password_required`: the link's key is missing, or the password is wrong."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Purged:
       description: "`purged`: an administrator has erased the file."
       content:
@@ -2134,7 +2321,7 @@ components:
         namespace_not_found, method_not_allowed, already_exists, invalid_state, future_cursor, history_mismatch,
         missing_blocks, purged, conflict, too_large, range_not_satisfiable, idempotency_key_reused, locked,
         precondition_required, overloaded, internal, block_lost, unavailable, storage_full, upgrade_pending,
-        quota_exceeded, namespace_archived]
+        quota_exceeded, namespace_archived, password_required, too_many_attempts]
     BackupPlan:
       description: Describes a backup whose groups are downloaded separately.
       type: object
@@ -3370,8 +3557,57 @@ components:
         path: {type: string}
         file_id: {$ref: "#/components/schemas/FileID"}
         lifetime_s: {type: integer, format: int64, minimum: 0, description: Seconds until it expires. The default is 7 days.}
+        label: {type: string, description: At most 100 bytes. Members and the link's holder see it.}
+        password: {type: string, format: password, minLength: 8}
+        upload: {type: boolean, description: "The link adds files to a directory, and reads nothing."}
+        upload_limit_bytes: {type: integer, format: int64, description: The total size of those files. The default is 100 GB.}
+    UnlockLinkRequest:
+      description: The password of a link.
+      type: object
+      required: [password]
+      properties:
+        password: {type: string, format: password}
+    LinkKey:
+      description: Proves the password for as long as the link works. It is empty for a link without one.
+      type: object
+      required: [key]
+      properties:
+        key: {type: string}
+    UploadLinkInfo:
+      description: What an upload link reveals.
+      type: object
+      required: [id, expires_at, limit_bytes, block_size]
+      properties:
+        id: {type: string}
+        label: {type: string}
+        expires_at: {type: string, format: date-time}
+        limit_bytes: {type: integer, format: int64}
+        block_size: {type: integer}
+    LinkUploadCheck:
+      description: A file that is about to be sent.
+      type: object
+      required: [name, size]
+      properties:
+        name: {type: string}
+        sender: {type: string}
+        size: {type: integer, format: int64}
+    LinkPage:
+      description: A staged page.
+      type: object
+      required: [page]
+      properties:
+        page: {type: string, description: Opaque.}
+    LinkCommitRequest:
+      description: A file with at most one of blocks and pages. Its revision has the device `link:ID:LABEL:SENDER`.
+      type: object
+      required: [name]
+      properties:
+        name: {type: string, description: "One name, without a leading dot, a backslash or a control character."}
+        sender: {type: string, description: The unverified name that members see. At most 100 bytes.}
+        blocks: {type: array, items: {$ref: "#/components/schemas/BlockClaim"}}
+        pages: {type: array, items: {type: string}}
     ShareLink:
-      description: A read-only link. It follows its file across moves. For a deleted file, path is the path at creation.
+      description: A read-only link or an upload link. It follows its file across moves. For a deleted file, path is the path at creation.
       type: object
       required: [id, user, file_id, path, created_at, expires_at]
       properties:
@@ -3381,6 +3617,9 @@ components:
         path: {type: string}
         created_at: {type: string, format: date-time}
         expires_at: {type: string, format: date-time}
+        label: {type: string}
+        has_password: {type: boolean}
+        upload_limit_bytes: {type: integer, format: int64, description: Present only for an upload link.}
         inactive_reason: {type: string, description: Why the link does not work now. Absent if it works.}
         token: {type: string, description: Present only in the reply that creates it.}
     ShareLinkList:
@@ -3406,6 +3645,7 @@ components:
       properties:
         name: {type: string}
         expires_at: {type: string, format: date-time}
+        label: {type: string}
         file: {$ref: "#/components/schemas/SharedFile"}
         children: {type: array, items: {$ref: "#/components/schemas/SharedFile"}}
         next_page_token: {type: string}

@@ -18,6 +18,8 @@ const (
 	CodeInvalidBlock         Code = "invalid_block" // Wrong hash or size, or a truncated frame.
 	CodeUnauthenticated      Code = "unauthenticated"
 	CodeForbidden            Code = "forbidden"
+	CodePasswordRequired     Code = "password_required" // The share link's password is missing or wrong.
+	CodeTooManyAttempts      Code = "too_many_attempts" // Of a share link's password.
 	CodeNotFound             Code = "not_found"
 	CodeNamespaceNotFound    Code = "namespace_not_found" // Also for a caller who is not a member.
 	CodeMethodNotAllowed     Code = "method_not_allowed"
@@ -49,6 +51,8 @@ var statusByCode = map[Code]int{
 	CodeInvalidBlock:         http.StatusBadRequest,
 	CodeUnauthenticated:      http.StatusUnauthorized,
 	CodeForbidden:            http.StatusForbidden,
+	CodePasswordRequired:     http.StatusForbidden,
+	CodeTooManyAttempts:      http.StatusTooManyRequests,
 	CodeNotFound:             http.StatusNotFound,
 	CodeNamespaceNotFound:    http.StatusNotFound,
 	CodeMethodNotAllowed:     http.StatusMethodNotAllowed,

@@ -20,7 +20,7 @@ func (c *Client) DownloadArchive(ctx context.Context, location Location, output 
 // DownloadSharedArchive is DownloadArchive for the directory at path within the share link that has linkToken.
 // An empty path is the shared directory. The client needs no token of its own.
 func (c *Client) DownloadSharedArchive(ctx context.Context, linkToken, path string, output io.Writer) error {
-	return c.downloadArchive(ctx, request{method: http.MethodGet, path: "/v1/shared/" + linkToken + "/archive", query: Query{Path: path}.encode("")}, output)
+	return (&LinkVisit{client: c, token: linkToken}).DownloadArchive(ctx, path, output)
 }
 
 func (c *Client) downloadArchive(ctx context.Context, call request, output io.Writer) error {

@@ -20,7 +20,7 @@ func (r *request) encodeHead() (head []byte, cost int) {
 		BodySize: r.getBodySize(), Method: r.method, Path: r.path, Query: r.query.Encode(),
 		ContentType: r.contentType, Accept: r.accept, IdempotencyKey: r.idempotencyKey,
 	}
-	if r.isLongRunning || r.isBulkUpload() || fields.BodySize > devicewire.MaxBodySize || r.responseSize > SingleRequestSize || strings.Contains(r.path, "\x00") {
+	if r.isLongRunning || strings.HasPrefix(r.path, sharedPath) || r.isBulkUpload() || fields.BodySize > devicewire.MaxBodySize || r.responseSize > SingleRequestSize || strings.Contains(r.path, "\x00") {
 		return nil, 0
 	}
 	if head = fields.AppendTo(make([]byte, 0, 128)); len(head) > devicewire.MaxPayloadSize {

@@ -116,7 +116,7 @@ func (e *exchange) newRequest(ctx context.Context) *http.Request {
 	for _, field := range [...][2]string{
 		{api.HeaderRequestID, e.requestID}, {"Cache-Control", "no-cache, no-store, no-transform"},
 		{"Authorization", e.client.getAuthorization(e.call)}, {"Content-Type", e.call.contentType},
-		{"Accept", e.call.accept}, {api.HeaderIdempotencyKey, e.call.idempotencyKey},
+		{"Accept", e.call.accept}, {api.HeaderIdempotencyKey, e.call.idempotencyKey}, {api.HeaderLinkKey, e.call.linkKey},
 	} {
 		if field[1] != "" {
 			request.Header.Set(field[0], field[1])

@@ -16,6 +16,7 @@ import (
 const (
 	invitationRoute = "/#/invitation/"
 	sharedRoute     = "/#/shared/"
+	uploadRoute     = "/#/upload/"
 )
 
 func convertToSeconds(lifetime time.Duration) int64 { return int64(math.Ceil(lifetime.Seconds())) }
@@ -55,12 +56,31 @@ func ParseInvitationURL(link string) (gatewayURL string, invitation api.Invitati
 // CreateShareLink creates a read-only link to the file or directory at path. Only this result
 // contains the token. It requires an editor. A zero lifetime selects the default.
 func (c *Client) CreateShareLink(ctx context.Context, namespace api.NamespaceID, path string, lifetime time.Duration) (api.ShareLink, error) {
-	input := api.CreateShareLinkRequest{Path: path, LifetimeSeconds: convertToSeconds(lifetime)}
+	return c.CreateLink(ctx, namespace, path, LinkOptions{Lifetime: lifetime})
+}
+
+// LinkOptions has the optional fields of api.CreateShareLinkRequest. A zero value selects the default.
+type LinkOptions struct {
+	Lifetime         time.Duration
+	Label, Password  string
+	IsUpload         bool
+	UploadLimitBytes int64
+}
+
+// CreateLink is CreateShareLink for a link with a label or a password, or for an upload link.
+func (c *Client) CreateLink(ctx context.Context, namespace api.NamespaceID, path string, options LinkOptions) (api.ShareLink, error) {
+	input := api.CreateShareLinkRequest{
+		Path: path, LifetimeSeconds: convertToSeconds(options.Lifetime),
+		Label: options.Label, Password: options.Password, IsUpload: options.IsUpload, UploadLimitBytes: options.UploadLimitBytes,
+	}
 	return callJSON[api.ShareLink](ctx, c, request{method: http.MethodPost, path: getLinksPath(namespace)}, input)
 }
 
 // FormatShareURL returns the address of link for browsers, at the first gateway.
 func (c *Client) FormatShareURL(link api.ShareLink) string {
+	if link.UploadLimitBytes != 0 {
+		return c.linkBaseURL.Load().String() + uploadRoute + link.Token
+	}
 	return c.linkBaseURL.Load().String() + sharedRoute + link.Token
 }
 

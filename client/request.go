@@ -48,6 +48,8 @@ type request struct {
 	idempotencyKey string
 	// grantToken replaces the device's token. Such a request is not scheduled, because the device that waits for it was.
 	grantToken string
+	// linkKey is sent as api.HeaderLinkKey.
+	linkKey string
 	// verifiesHashes sends api.HeaderVerifiesHashes.
 	verifiesHashes bool
 	// isLongRunning disables progressTimeout, for operations such as a GC cycle.
@@ -256,7 +258,7 @@ func (c *Client) shouldRetry(err error, certificateErrors map[string]error) bool
 
 func isRetryable(err error) bool {
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
-		return problem.Status == http.StatusTooManyRequests ||
+		return problem.Status == http.StatusTooManyRequests && problem.Code != api.CodeTooManyAttempts ||
 			problem.Status >= http.StatusInternalServerError && !problem.Code.IsOutOfSpace() && problem.Code != api.CodeBlockLost
 	}
 	return !isUntrusted(err) && !errors.Is(err, ErrProxySettings)

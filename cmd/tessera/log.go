@@ -92,7 +92,7 @@ func writeEntries(output io.Writer, entries []api.JournalEntry) {
 			if change.OldPath != "" {
 				change.Path = change.OldPath + " -> " + change.Path
 			}
-			writeRow(output, entry.Seq, entry.Time, entry.User, change.Op, change.Path)
+			writeRow(output, entry.Seq, entry.Time, describeAuthor(entry.User, entry.Device), change.Op, change.Path)
 		}
 	}
 }

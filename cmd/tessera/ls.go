@@ -90,7 +90,7 @@ func writeFileRow(output io.Writer, file api.FileInfo, lastCell string) {
 	if file.Kind == api.KindFile {
 		size = humanize.IBytes(uint64(file.Size))
 	}
-	writeRow(output, file.Revision, size, file.Time, file.User, lastCell)
+	writeRow(output, file.Revision, size, file.Time, describeAuthor(file.User, file.Device), lastCell)
 }
 
 func getKindSuffix(file api.FileInfo) string {

@@ -30,7 +30,7 @@ type (
 	User = controlpb.User
 	// Device is a device's record. Callers must not modify it.
 	Device = controlpb.Device
-	// ShareLink is the record of a read-only link.
+	// ShareLink is the record of a share link.
 	ShareLink = controlpb.ShareLink
 	// AuditEvent is one entry of the audit log.
 	AuditEvent = controlpb.AuditEvent

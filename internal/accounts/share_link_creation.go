@@ -24,6 +24,9 @@ type ShareLinkRequest struct {
 	Lifetime time.Duration
 	// CreatorRoleVersion is that of ShareLink.
 	CreatorRoleVersion uint64
+	// PasswordHash and UploadLimitBytes are those of ShareLink.
+	PasswordHash     []byte
+	UploadLimitBytes int64
 	// Refusal is set if the current state allows no new link. Only a retry of an applied request then succeeds.
 	Refusal error
 }
@@ -34,20 +37,27 @@ func (c *Client) CreateShareLink(ctx context.Context, actor Identity, request Sh
 		return nil, "", request.Refusal
 	}
 	namespace, sent := request.Namespace.String(), request.Sent
-	secret, salt := c.deriveSecret(request.RetrySecret, "link request", namespace, sent.Path, sent.FileID.String(), fmt.Sprint(sent.LifetimeSeconds)), rand.Text()
+	inputs, options := []string{"link request", namespace, sent.Path, sent.FileID.String(), fmt.Sprint(sent.LifetimeSeconds)}, ""
+	if sent.HasOptions() {
+		options = fmt.Sprintf(" label=%q password=%t upload_limit_bytes=%d", sent.Label, sent.Password != "", request.UploadLimitBytes)
+		inputs = append(inputs, options, sent.Password)
+	}
+	secret, salt := c.deriveSecret(request.RetrySecret, inputs...), rand.Text()
 	deriveToken := func(salt string) string { return namespace + "-" + c.applySalt(secret, salt) }
 	tokenHash := sha256.Sum256([]byte(deriveToken(salt)))
 	link := &ShareLink{
-		Namespace: uint64(request.Namespace), Id: formatHashID(tokenHash), TokenHash: tokenHash[:], User: actor.User, LifetimeMs: request.Lifetime.Milliseconds(),
+		Namespace: uint64(request.Namespace), Id: formatHashID(tokenHash), User: actor.User, LifetimeMs: request.Lifetime.Milliseconds(),
+		Label: sent.Label, PasswordHash: request.PasswordHash, UploadLimitBytes: request.UploadLimitBytes,
 	}
+	link.TokenHash = bindTokenHash(tokenHash, link)
 	if request.Refusal == nil { // The control group refuses a link without a file, after it has looked for a receipt.
 		link.FileId, link.Path, link.CreatorRoleVersion = uint64(request.File.FileID), request.File.Path, request.CreatorRoleVersion
 	}
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
 		RequestId: c.deriveSecret(request.RetrySecret, "create link", namespace), RequestDigest: computeSecretID(deriveToken("")), Salt: salt,
-		CreateShareLink: link, AuditEvent: actor.NewEvent("link.create", namespace+":"+link.Path, fmt.Sprintf("id=%s lifetime=%s", link.Id, request.Lifetime)),
+		CreateShareLink: link, AuditEvent: actor.NewEvent("link.create", namespace+":"+link.Path, fmt.Sprintf("id=%s lifetime=%s%s", link.Id, request.Lifetime, options)),
 	})
-	if api.GetCode(err) == api.CodeIdempotencyKeyReused { // Version 1 derived the secret from the file.
+	if api.GetCode(err) == api.CodeIdempotencyKeyReused && !sent.HasOptions() { // Version 1 derived the secret from the file.
 		secret = c.deriveSecret(request.RetrySecret, "share link", namespace, request.File.FileID.String(), request.Lifetime.String())
 		if receipt.RequestDigest == computeSecretID(deriveToken("")) {
 			err = nil

@@ -73,7 +73,7 @@ func (c *Client) FindShareLink(ctx context.Context, token string) (*ShareLink, e
 	if err != nil {
 		return nil, err
 	}
-	if len(links) == 0 || !bytes.Equal(links[0].TokenHash, tokenHash[:]) {
+	if len(links) == 0 || !bytes.Equal(links[0].TokenHash, bindTokenHash(tokenHash, links[0])) {
 		return nil, ErrInvalidShareLink
 	}
 	return links[0], nil

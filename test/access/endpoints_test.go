@@ -36,7 +36,7 @@ func (f fixture) testRevokedCredentials(t *testing.T) {
 	require.NoError(t, f.Admin.RevokeDevice(t.Context(), "revoked", revoked.ID))
 	f.updateUser(t, "disabled", api.UpdateUserRequest{IsDisabled: new(true)})
 
-	publicEndpoints := regexp.MustCompile(`^(GET /v1/(shared|oidc)/|(GET|POST) /v1/sign-in$|POST /v1/session$|GET /v1/cache/verifier$)`)
+	publicEndpoints := regexp.MustCompile(`^(GET /v1/oidc/|[A-Z]+ /v1/shared/|(GET|POST) /v1/sign-in$|POST /v1/session$|GET /v1/cache/verifier$)`)
 	parameters, agent := strings.NewReplacer("{namespace}", namespace.String(), "{user}", "revoked", "{", "", "}", ""), f.newUserAgent(t)
 	require.NotZero(t, document.Paths.Len())
 	for path, item := range document.Paths.Map() {

@@ -8,6 +8,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
 // maxFramesBytes is the length of the longest valid sequence of block frames.
@@ -24,19 +25,24 @@ func (h fileEndpoints) uploadBlocks(ctx context.Context, call *call) error {
 	if err := h.files.RequireWritable(ctx, call.scope); err != nil {
 		return err
 	}
-	if _, err := matchContentType(call.request.Header, api.MediaTypeBlocks); err != nil {
-		return err
-	}
-	frames, err := call.readBody(maxFramesBytes)
-	if err != nil {
-		return err
-	}
-	blocks, err := files.ParseBlockFrames(frames)
+	blocks, err := call.readBlockFrames()
 	if err != nil {
 		return err
 	}
 	tokens, err := h.files.UploadBlocks(ctx, call.newFileRequest(), blocks)
 	return call.writeResult(api.UploadResult{Tokens: tokens}, err)
+}
+
+// readBlockFrames returns the verified blocks of a body of api.MediaTypeBlocks.
+func (c *call) readBlockFrames() ([]chain.Block, error) {
+	if _, err := matchContentType(c.request.Header, api.MediaTypeBlocks); err != nil {
+		return nil, err
+	}
+	frames, err := c.readBody(maxFramesBytes)
+	if err != nil {
+		return nil, err
+	}
+	return files.ParseBlockFrames(frames)
 }
 
 func (c *call) readBlockQuery() (block.List, error) {

@@ -46,6 +46,8 @@ type call struct {
 	accessCheckTime time.Time
 	watchdog        watchdog
 	query           url.Values
+	// uploadLink is set once a request with accessUploadLink is authorized.
+	uploadLink *accounts.ShareLink
 	// download is set by streamBlocks.
 	download *downloadAccess
 

@@ -27,6 +27,8 @@ const (
 	// accessGrant admits an office cache, with the identity of the device whose grant it shows.
 	accessGrant
 	accessPublic
+	// accessUploadLink admits anyone to the handler, which checks the link before it reads the body.
+	accessUploadLink
 )
 
 // namespacePath prefixes the endpoints of one namespace, whose calls have a scope.

@@ -60,6 +60,7 @@ type Handler struct {
 
 	announcements *announcements.Relay
 	thumbnails    *thumbnail.Service
+	linkPasswords *accounts.LinkPasswords
 
 	checkStorage func() error
 	isIsolated   func(shardIndex int) bool
@@ -83,7 +84,7 @@ func NewHandler(config Config) *Handler {
 		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics), thumbnails: thumbnail.NewService(),
 		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
-		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(),
+		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(), linkPasswords: accounts.NewLinkPasswords(),
 		measurementSlots: make(chan struct{}, maxConcurrentMeasurements),
 		detached:         newDetachedRequests(), announcements: config.Announcements,
 	}

@@ -25,8 +25,8 @@ func (c *call) authorize(ctx context.Context) (identity accounts.Identity, err e
 			return identity, err
 		}
 	}
-	if c.access == accessPublic {
-		return identity, nil
+	if c.access == accessPublic || c.access == accessUploadLink {
+		return identity, c.recheckUploadLink(ctx)
 	}
 	if err := c.updateAccounts(ctx); err != nil {
 		return identity, err

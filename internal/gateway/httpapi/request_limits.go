@@ -34,6 +34,7 @@ func (c *call) prepareBody(route *endpoint) (err error) {
 	case c.request.ContentLength == 0:
 	case !route.acceptsBody():
 		err = c.refuseBodyFields()
+	case route.access == accessUploadLink: // The deadline stays until the link is authorized.
 	case route.access == accessPublic:
 		_, err = c.readBody(maxSmallBodyBytes)
 	case !route.isLongRunning:

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -27,6 +28,9 @@ func (h linkEndpoints) createShareLink(ctx context.Context, call *call) error {
 		return err
 	}
 	resolved := accounts.ShareLinkRequest{Namespace: call.scope.Namespace, Sent: request, RetrySecret: call.getRetrySecret()}
+	if err := h.resolveLinkOptions(ctx, &resolved); err != nil {
+		return err
+	}
 	resolved.Refusal = h.resolveLinkRequest(ctx, call, &resolved)
 	if resolved.Refusal != nil && convertError(ctx, resolved.Refusal).Status >= http.StatusTooManyRequests {
 		return resolved.Refusal
@@ -38,6 +42,31 @@ func (h linkEndpoints) createShareLink(ctx context.Context, call *call) error {
 	created := convertShareLink(link)
 	created.Token = token
 	return call.writeJSON(http.StatusCreated, created)
+}
+
+// resolveLinkOptions validates the label, the password and the upload limit of request.
+func (h linkEndpoints) resolveLinkOptions(ctx context.Context, request *accounts.ShareLinkRequest) (err error) {
+	sent := request.Sent
+	if limit := sent.UploadLimitBytes; limit < 0 || limit > api.MaxUploadLimitBytes || limit != 0 && !sent.IsUpload {
+		return api.NewProblem(api.CodeInvalidRequest, "upload_limit_bytes is %d, expected 1 to %d, and only for an upload link", limit, int64(api.MaxUploadLimitBytes))
+	}
+	if !sent.HasOptions() {
+		return nil
+	}
+	if err := cmp.Or(api.ValidateLinkText("label", sent.Label), api.CheckClusterVersion(h.control.Map().GetClusterVersion(), 4, "a link with a label, a password or uploads")); err != nil {
+		return err
+	}
+	if sent.IsUpload {
+		request.UploadLimitBytes = cmp.Or(sent.UploadLimitBytes, api.DefaultUploadLimitBytes)
+	}
+	if sent.Password == "" {
+		return nil
+	}
+	if err := validateLinkPassword(sent.Password); err != nil {
+		return err
+	}
+	request.PasswordHash, err = h.linkPasswords.HashPassword(ctx, sent.Password)
+	return err
 }
 
 // resolveLinkRequest sets the fields of request that depend on the current state.
@@ -59,6 +88,9 @@ func (h linkEndpoints) resolveLinkRequest(ctx context.Context, call *call, reque
 	}
 	if file.Kind == api.KindSymlink {
 		return api.NewProblem(api.CodeInvalidRequest, "%q is a symlink, expected a file or directory", file.Path)
+	}
+	if request.Sent.IsUpload && file.Kind != api.KindDirectory {
+		return api.NewProblem(api.CodeInvalidRequest, "%q is a %s, and an upload link needs a directory", file.Path, file.Kind)
 	}
 	_, versions, err := h.shards.GetRoleVersions(ctx, call.scope, call.scope.User)
 	if err == nil && versions.GetWriteVersion() != 0 && h.control.Map().GetClusterVersion() < 4 {
@@ -101,6 +133,7 @@ func (h linkEndpoints) revokeShareLink(ctx context.Context, call *call) error {
 func convertShareLink(link *accounts.ShareLink) api.ShareLink {
 	return api.ShareLink{
 		ID: link.Id, User: link.User, FileID: api.FileID(link.FileId), Path: link.Path,
+		Label: link.Label, HasPassword: len(link.PasswordHash) > 0, UploadLimitBytes: link.UploadLimitBytes,
 		CreatedAt: time.UnixMilli(link.CreatedUnixMs).UTC(), ExpiresAt: time.UnixMilli(link.CreatedUnixMs + link.LifetimeMs).UTC(),
 	}
 }

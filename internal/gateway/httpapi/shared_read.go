@@ -43,10 +43,13 @@ func registerSharedRead(suffix string, read func(linkEndpoints, context.Context,
 	}})
 }
 
-// authorizeShareLink sets call.scope if the link is valid and its creator could still create it.
+// authorizeShareLink sets call.scope if the link is valid, unlocked and of the endpoint's kind, and its creator could still create it.
 func (h *Handler) authorizeShareLink(ctx context.Context, call *call) (link *accounts.ShareLink, namespace api.Namespace, err error) {
-	if link, err = h.accounts.FindShareLink(ctx, call.request.PathValue("token")); err != nil {
+	if link, err = h.findUnlockedLink(ctx, call); err != nil {
 		return nil, namespace, err
+	}
+	if isUploadLink := link.UploadLimitBytes != 0; isUploadLink != (call.access == accessUploadLink) {
+		return nil, namespace, accounts.ErrInvalidShareLink
 	}
 	if call.scope.User == "" { // Later checks run concurrently with the download.
 		call.scope = shard.Scope{Namespace: api.NamespaceID(link.Namespace), User: link.User}
@@ -117,7 +120,7 @@ func (h linkEndpoints) getSharedFile(ctx context.Context, call *sharedCall) erro
 }
 
 func (h linkEndpoints) readSharedListing(ctx context.Context, call *sharedCall) error {
-	result := api.SharedListing{Name: call.linkName, ExpiresAt: call.link.ExpiresAt, File: convertSharedFile(call.file), Children: []api.SharedFile{}}
+	result := api.SharedListing{Name: call.linkName, Label: call.link.Label, ExpiresAt: call.link.ExpiresAt, File: convertSharedFile(call.file), Children: []api.SharedFile{}}
 	if call.file.Kind != api.KindDirectory {
 		return call.writeJSON(http.StatusOK, result)
 	}

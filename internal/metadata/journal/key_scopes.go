@@ -49,6 +49,7 @@ var keyScopes = [256]keyScope{
 	prefixSpelling:        scopeLeadingNamespace,
 	prefixEarlierSpelling: scopeLeadingNamespace,
 	prefixRoleVersions:    scopeLeadingNamespace,
+	prefixUploadLink:      scopeLeadingNamespace,
 	prefixMark:            scopeLeadingNamespace,
 	prefixFork:            scopeLeadingNamespace,
 

@@ -39,6 +39,7 @@ const (
 	prefixSpelling        = 'Y' // namespace, directory ID, incarnation, name by cherokee.CompleteFolding  last spelling
 	prefixLostBlock       = 'Z' // block hash                                  packed block reference
 	prefixRoleVersions    = 'r' // namespace, user                             RoleVersions
+	prefixUploadLink      = 'u' // namespace, link ID                          UploadLinkUsage
 	prefixMark            = 's' // namespace, superseded file ID, revision     Mark
 	prefixAccountVersion  = 'v' //                                             history ID, account version
 	prefixEarlierSpelling = 'y' // as prefixSpelling, NUL, folded name or nothing  the next folded name, or empty

@@ -93,6 +93,11 @@ func (t *transaction) executeCommand() *journalpb.Result {
 	if reason := t.authorizeCommand(); reason != nil {
 		return &journalpb.Result{Refusal: reason}
 	}
+	if t.command.UploadLink != nil {
+		if reason := t.authorizeUploadLink(); reason != nil {
+			return &journalpb.Result{Refusal: reason}
+		}
+	}
 	if isBlockedByPurge(t.command, t.shard) {
 		return &journalpb.Result{Refusal: newPendingPurgeRefusal()}
 	}
@@ -134,6 +139,9 @@ func (t *transaction) authorizeCommand() *refusal {
 }
 
 func (t *transaction) executeAction() *refusal {
+	if t.command.UploadLink != nil {
+		return t.executeLinkAction()
+	}
 	if reason := t.checkNotArchived(); reason != nil {
 		return reason
 	}

@@ -46,6 +46,11 @@ func countRefs(operation *journalpb.Operation) int {
 
 // ValidateCommand returns an *api.Problem if command is malformed or exceeds a limit.
 func ValidateCommand(command *journalpb.Command) error {
+	if command.GetUploadLink() != nil || command.GetChargeUpload() != nil {
+		if err := validateLinkCommand(command); err != nil {
+			return err
+		}
+	}
 	switch action := command.GetAction().(type) {
 	case *journalpb.Command_Commit:
 		return validateCommit(action.Commit)

@@ -86,6 +86,8 @@ type Scope struct {
 	HistoryID string
 	// Chunking is set if the gateway splits the content of a commit itself; see KeyReusedError.
 	Chunking block.Chunking
+	// UploadLink, if set, restricts commands to the right of that link, which User has created.
+	UploadLink *UploadLink
 }
 
 // KeyReusedError is an api.CodeIdempotencyKeyReused problem whose recorded commit had a Scope.Chunking.
@@ -174,7 +176,7 @@ func (s Scope) newCommand(idempotencyKey string) *journalpb.Command {
 		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
 	}
 	digest := sha256.Sum256(input)
-	return &journalpb.Command{Namespace: uint64(s.Namespace), User: s.User, Device: s.Device, IsAdministrator: s.IsAdministrator, IdempotencyId: digest[:digestSize], HistoryId: s.HistoryID}
+	return &journalpb.Command{Namespace: uint64(s.Namespace), User: s.User, Device: s.Device, IsAdministrator: s.IsAdministrator, IdempotencyId: digest[:digestSize], HistoryId: s.HistoryID, UploadLink: s.UploadLink}
 }
 
 func (c *Client) executeInShard(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {

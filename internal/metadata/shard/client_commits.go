@@ -127,9 +127,10 @@ func (c *Client) stagePage(ctx context.Context, scope Scope, blocks block.List, 
 		pins.addClaim(page.Pins, ref)
 	}
 	_, err := c.executeInNamespace(ctx, &journalpb.Command{
-		Namespace: uint64(scope.Namespace),
-		User:      scope.User,
-		Action:    &journalpb.Command_StagePage{StagePage: page},
+		Namespace:  uint64(scope.Namespace),
+		User:       scope.User,
+		Action:     &journalpb.Command_StagePage{StagePage: page},
+		UploadLink: scope.UploadLink,
 	})
 	if err != nil {
 		return block.Hash{}, err

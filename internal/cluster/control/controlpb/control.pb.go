@@ -1572,8 +1572,13 @@ type ShareLink struct {
 	AccountVersion uint64 `protobuf:"varint,9,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
 	// Added in version 4: the creator's journal.RoleVersions.write_version. The link works only while that is unchanged.
 	CreatorRoleVersion uint64 `protobuf:"varint,10,opt,name=creator_role_version,json=creatorRoleVersion,proto3" json:"creator_role_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The next three were added in version 4. token_hash covers the last two; see accounts.bindTokenHash.
+	Label        string `protobuf:"bytes,110,opt,name=label,proto3" json:"label,omitempty"`
+	PasswordHash []byte `protobuf:"bytes,111,opt,name=password_hash,json=passwordHash,proto3" json:"password_hash,omitempty"`
+	// If it is not 0, the link reads nothing, and adds files of at most this total size to the directory.
+	UploadLimitBytes int64 `protobuf:"varint,112,opt,name=upload_limit_bytes,json=uploadLimitBytes,proto3" json:"upload_limit_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShareLink) Reset() {
@@ -1672,6 +1677,27 @@ func (x *ShareLink) GetAccountVersion() uint64 {
 func (x *ShareLink) GetCreatorRoleVersion() uint64 {
 	if x != nil {
 		return x.CreatorRoleVersion
+	}
+	return 0
+}
+
+func (x *ShareLink) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *ShareLink) GetPasswordHash() []byte {
+	if x != nil {
+		return x.PasswordHash
+	}
+	return nil
+}
+
+func (x *ShareLink) GetUploadLimitBytes() int64 {
+	if x != nil {
+		return x.UploadLimitBytes
 	}
 	return 0
 }
@@ -5180,7 +5206,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"lifetimeMs\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12(\n" +
 	"\x10issuer_device_id\x18\x06 \x01(\tR\x0eissuerDeviceId\x12'\n" +
-	"\x0faccount_version\x18\a \x01(\x04R\x0eaccountVersion\"\xbd\x02\n" +
+	"\x0faccount_version\x18\a \x01(\x04R\x0eaccountVersion\"\xa6\x03\n" +
 	"\tShareLink\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -5194,7 +5220,10 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"lifetimeMs\x12'\n" +
 	"\x0faccount_version\x18\t \x01(\x04R\x0eaccountVersion\x120\n" +
 	"\x14creator_role_version\x18\n" +
-	" \x01(\x04R\x12creatorRoleVersion\"`\n" +
+	" \x01(\x04R\x12creatorRoleVersion\x12\x14\n" +
+	"\x05label\x18n \x01(\tR\x05label\x12#\n" +
+	"\rpassword_hash\x18o \x01(\fR\fpasswordHash\x12,\n" +
+	"\x12upload_limit_bytes\x18p \x01(\x03R\x10uploadLimitBytes\"`\n" +
 	"\rShareLinkList\x120\n" +
 	"\x05links\x18\x01 \x03(\v2\x1a.tessera.control.ShareLinkR\x05links\x12\x1d\n" +
 	"\n" +

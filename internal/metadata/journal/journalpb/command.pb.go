@@ -120,12 +120,14 @@ type Command struct {
 	//	*Command_CountUsage
 	//	*Command_PurgeSuperseded
 	//	*Command_RaiseAccountVersion
+	//	*Command_ChargeUpload
 	//	*Command_Split
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// If set, the command is refused unless the shard's state belongs to this history.
 	HistoryId string `protobuf:"bytes,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Set if a gateway derived the request's block list. It is recorded, so that a retry can derive the same one.
-	Chunking *Chunking `protobuf:"bytes,19,opt,name=chunking,proto3" json:"chunking,omitempty"`
+	Chunking   *Chunking   `protobuf:"bytes,19,opt,name=chunking,proto3" json:"chunking,omitempty"`
+	UploadLink *UploadLink `protobuf:"bytes,111,opt,name=upload_link,json=uploadLink,proto3" json:"upload_link,omitempty"` // Added in version 4.
 	// Added in version 4, for raise_fence, expire_pages, record_lost_blocks and raise_account_version.
 	Coverage      *Coverage `protobuf:"bytes,91,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -364,6 +366,15 @@ func (x *Command) GetRaiseAccountVersion() uint64 {
 	return 0
 }
 
+func (x *Command) GetChargeUpload() *ChargeUpload {
+	if x != nil {
+		if x, ok := x.Action.(*Command_ChargeUpload); ok {
+			return x.ChargeUpload
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSplit() *SplitCommand {
 	if x != nil {
 		if x, ok := x.Action.(*Command_Split); ok {
@@ -383,6 +394,13 @@ func (x *Command) GetHistoryId() string {
 func (x *Command) GetChunking() *Chunking {
 	if x != nil {
 		return x.Chunking
+	}
+	return nil
+}
+
+func (x *Command) GetUploadLink() *UploadLink {
+	if x != nil {
+		return x.UploadLink
 	}
 	return nil
 }
@@ -466,6 +484,10 @@ type Command_RaiseAccountVersion struct {
 	RaiseAccountVersion uint64 `protobuf:"varint,70,opt,name=raise_account_version,json=raiseAccountVersion,proto3,oneof"` // Added in version 4. It belongs to history_id.
 }
 
+type Command_ChargeUpload struct {
+	ChargeUpload *ChargeUpload `protobuf:"bytes,110,opt,name=charge_upload,json=chargeUpload,proto3,oneof"` // Added in version 4.
+}
+
 type Command_Split struct {
 	Split *SplitCommand `protobuf:"bytes,90,opt,name=split,proto3,oneof"` // Added in version 4.
 }
@@ -503,6 +525,8 @@ func (*Command_CountUsage) isCommand_Action() {}
 func (*Command_PurgeSuperseded) isCommand_Action() {}
 
 func (*Command_RaiseAccountVersion) isCommand_Action() {}
+
+func (*Command_ChargeUpload) isCommand_Action() {}
 
 func (*Command_Split) isCommand_Action() {}
 
@@ -1948,12 +1972,12 @@ var File_internal_metadata_journal_journalpb_command_proto protoreflect.FileDesc
 
 const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\n" +
-	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x97\x01\n" +
+	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a5internal/metadata/journal/journalpb/upload_link.proto\"\x97\x01\n" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
-	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xc9\f\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xd3\r\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -1984,11 +2008,14 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\vcount_usage\x18\x84\x01 \x01(\v2\x1e.tessera.journal.v1.CountUsageH\x00R\n" +
 	"countUsage\x12Q\n" +
 	"\x10purge_superseded\x18\x85\x01 \x01(\v2#.tessera.journal.v1.PurgeSupersededH\x00R\x0fpurgeSuperseded\x124\n" +
-	"\x15raise_account_version\x18F \x01(\x04H\x00R\x13raiseAccountVersion\x128\n" +
+	"\x15raise_account_version\x18F \x01(\x04H\x00R\x13raiseAccountVersion\x12G\n" +
+	"\rcharge_upload\x18n \x01(\v2 .tessera.journal.v1.ChargeUploadH\x00R\fchargeUpload\x128\n" +
 	"\x05split\x18Z \x01(\v2 .tessera.journal.v1.SplitCommandH\x00R\x05split\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x10 \x01(\tR\thistoryId\x128\n" +
-	"\bchunking\x18\x13 \x01(\v2\x1c.tessera.journal.v1.ChunkingR\bchunking\x128\n" +
+	"\bchunking\x18\x13 \x01(\v2\x1c.tessera.journal.v1.ChunkingR\bchunking\x12?\n" +
+	"\vupload_link\x18o \x01(\v2\x1e.tessera.journal.v1.UploadLinkR\n" +
+	"uploadLink\x128\n" +
 	"\bcoverage\x18[ \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverageB\b\n" +
 	"\x06action\"W\n" +
 	"\bChunking\x12\x1d\n" +
@@ -2158,14 +2185,16 @@ var file_internal_metadata_journal_journalpb_command_proto_goTypes = []any{
 	(*UpdateNamespace)(nil),    // 23: tessera.journal.v1.UpdateNamespace
 	(*CountUsage)(nil),         // 24: tessera.journal.v1.CountUsage
 	(*PurgeSuperseded)(nil),    // 25: tessera.journal.v1.PurgeSuperseded
-	(*SplitCommand)(nil),       // 26: tessera.journal.v1.SplitCommand
-	(*Coverage)(nil),           // 27: tessera.journal.v1.Coverage
-	(*Attributes)(nil),         // 28: tessera.journal.v1.Attributes
-	(*Lock)(nil),               // 29: tessera.journal.v1.Lock
-	(*Revocation)(nil),         // 30: tessera.journal.v1.Revocation
-	(*Join)(nil),               // 31: tessera.journal.v1.Join
-	(*SplitStatus)(nil),        // 32: tessera.journal.v1.SplitStatus
-	(*ChildRecord)(nil),        // 33: tessera.journal.v1.ChildRecord
+	(*ChargeUpload)(nil),       // 26: tessera.journal.v1.ChargeUpload
+	(*SplitCommand)(nil),       // 27: tessera.journal.v1.SplitCommand
+	(*UploadLink)(nil),         // 28: tessera.journal.v1.UploadLink
+	(*Coverage)(nil),           // 29: tessera.journal.v1.Coverage
+	(*Attributes)(nil),         // 30: tessera.journal.v1.Attributes
+	(*Lock)(nil),               // 31: tessera.journal.v1.Lock
+	(*Revocation)(nil),         // 32: tessera.journal.v1.Revocation
+	(*Join)(nil),               // 33: tessera.journal.v1.Join
+	(*SplitStatus)(nil),        // 34: tessera.journal.v1.SplitStatus
+	(*ChildRecord)(nil),        // 35: tessera.journal.v1.ChildRecord
 }
 var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	4,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -2184,32 +2213,34 @@ var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	23, // 13: tessera.journal.v1.Command.update_namespace:type_name -> tessera.journal.v1.UpdateNamespace
 	24, // 14: tessera.journal.v1.Command.count_usage:type_name -> tessera.journal.v1.CountUsage
 	25, // 15: tessera.journal.v1.Command.purge_superseded:type_name -> tessera.journal.v1.PurgeSuperseded
-	26, // 16: tessera.journal.v1.Command.split:type_name -> tessera.journal.v1.SplitCommand
-	2,  // 17: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
-	27, // 18: tessera.journal.v1.Command.coverage:type_name -> tessera.journal.v1.Coverage
-	6,  // 19: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
-	3,  // 20: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
-	5,  // 21: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
-	28, // 22: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
-	3,  // 23: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
-	29, // 24: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
-	1,  // 25: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
-	19, // 26: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
-	30, // 27: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
-	20, // 28: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	29, // 29: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	31, // 30: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
-	32, // 31: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
-	29, // 32: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	2,  // 33: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
-	33, // 34: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
-	19, // 35: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	2,  // 36: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 16: tessera.journal.v1.Command.charge_upload:type_name -> tessera.journal.v1.ChargeUpload
+	27, // 17: tessera.journal.v1.Command.split:type_name -> tessera.journal.v1.SplitCommand
+	2,  // 18: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
+	28, // 19: tessera.journal.v1.Command.upload_link:type_name -> tessera.journal.v1.UploadLink
+	29, // 20: tessera.journal.v1.Command.coverage:type_name -> tessera.journal.v1.Coverage
+	6,  // 21: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
+	3,  // 22: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
+	5,  // 23: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
+	30, // 24: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
+	3,  // 25: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
+	31, // 26: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
+	1,  // 27: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
+	19, // 28: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
+	32, // 29: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
+	20, // 30: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	31, // 31: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	33, // 32: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
+	34, // 33: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
+	31, // 34: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	2,  // 35: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
+	35, // 36: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
+	19, // 37: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	2,  // 38: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_command_proto_init() }
@@ -2220,6 +2251,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 	file_internal_metadata_journal_journalpb_administration_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()
+	file_internal_metadata_journal_journalpb_upload_link_proto_init()
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_StagePage)(nil),
@@ -2238,6 +2270,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		(*Command_CountUsage)(nil),
 		(*Command_PurgeSuperseded)(nil),
 		(*Command_RaiseAccountVersion)(nil),
+		(*Command_ChargeUpload)(nil),
 		(*Command_Split)(nil),
 	}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[9].OneofWrappers = []any{}
