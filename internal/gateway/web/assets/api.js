@@ -26,7 +26,7 @@ export class Problem extends Error {
   }
 }
 
-export const isRetryable = (error) => error.status === 0 || error.status === 429 || (error.status >= 500 && error.status !== 507);
+export const isRetryable = (error) => error.status === 0 || (error.status === 429 && error.code !== 'too_many_attempts') || (error.status >= 500 && error.status !== 507);
 
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 

@@ -5,7 +5,7 @@ import {recordBase} from './bases.js';
 import {planCompanionRestore} from './companions.js';
 import {openConfirmation, openDialog} from './dialogs.js';
 import {createArchiveLink, createBadge, createButton, createElement, createHint, createRow, showNotification} from './dom.js';
-import {describeRevision, formatSize, formatTime, getBaseName} from './format.js';
+import {describeAuthor, describeRevision, formatSize, formatTime, getBaseName} from './format.js';
 import {openShareForm} from './links.js';
 import {createUnlockButton} from './locks.js';
 import {openMoveForm} from './move.js';
@@ -42,7 +42,7 @@ function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
         createDownloadLink(namespace, {...past, seq: past.revision}, false),
         canEdit && createButton('Restore', restoreRevision, '', {'aria-label': `Restore revision ${past.revision}`}),
       ];
-      return [`${past.revision} · ${LABEL_BY_OP[past.op] ?? past.op}`, hasContent && formatSize(past.size), formatTime(past.time), past.user, createRow(actions)];
+      return [`${past.revision} · ${LABEL_BY_OP[past.op] ?? past.op}`, hasContent && formatSize(past.size), formatTime(past.time), describeAuthor(past), createRow(actions)];
     },
   });
 }

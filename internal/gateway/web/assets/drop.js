@@ -121,12 +121,11 @@ async function collectOutcomes(/** @type {Promise<TaskOutcome>[]} */ pendingOutc
 }
 
 /**
- * Uploads files and directories that are dropped anywhere on the page, until signal aborts.
- * @param {Namespace} namespace
- * @param {DirectoryResolver} resolveDirectory
+ * Calls onDrop with what is dropped anywhere on the page, until signal aborts.
  * @param {AbortSignal} signal
+ * @param {(files: File[], directories: FileSystemEntry[]) => void} onDrop
  */
-export function acceptDrops(namespace, resolveDirectory, signal) {
+export function listenForDrops(signal, onDrop) {
   const setDragging = (/** @type {boolean} */ isDragging) => document.body.classList.toggle('is-dragging', isDragging);
   addEventListener('dragover', (event) => {
     if (setDragging(event.dataTransfer?.types.includes('Files') ?? false)) event.preventDefault();
@@ -135,14 +134,27 @@ export function acceptDrops(namespace, resolveDirectory, signal) {
   addEventListener('drop', (event) => {
     event.preventDefault();
     setDragging(false);
-    const selection = {};
-    const files = [];
+    const files = [], directories = [];
     for (const item of event.dataTransfer?.items ?? []) {
       const entry = item.webkitGetAsEntry();
       const file = item.getAsFile();
-      if (entry?.isDirectory) enqueueEntry(namespace, resolveDirectory, entry, selection);
-      else if (file) files.push({label: file.name, openFile: async () => file});
+      if (entry?.isDirectory) directories.push(entry);
+      else if (file) files.push(file);
     }
-    enqueueUploads(namespace, resolveDirectory, files, selection);
+    onDrop(files, directories);
   }, {signal});
+}
+
+/**
+ * Uploads the files and directories that are dropped, until signal aborts.
+ * @param {Namespace} namespace
+ * @param {DirectoryResolver} resolveDirectory
+ * @param {AbortSignal} signal
+ */
+export function acceptDrops(namespace, resolveDirectory, signal) {
+  listenForDrops(signal, (files, directories) => {
+    const selection = {};
+    for (const entry of directories) enqueueEntry(namespace, resolveDirectory, entry, selection);
+    enqueueUploads(namespace, resolveDirectory, files.map((file) => ({label: file.name, openFile: async () => file})), selection);
+  });
 }

@@ -9,7 +9,7 @@ import {openForm} from './dialogs.js';
 import {convertPickedFiles} from './directory-picker.js';
 import {createArchiveLink, createBadge, createBreadcrumbs, createButton, createElement, createField, createFileLabel, createRow, createToolbar} from './dom.js';
 import {acceptDrops, enqueueEntry} from './drop.js';
-import {encodePath, formatSize, formatTime, getBaseName} from './format.js';
+import {describeAuthor, encodePath, formatSize, formatTime, getBaseName} from './format.js';
 import {readDirectory} from './listings.js';
 import {createTable} from './table.js';
 import {enqueueUploads} from './uploads.js';
@@ -88,7 +88,7 @@ export function createFilesView({namespace, path, signal, canEdit, getConflicts}
           file.lock && createBadge(`Locked by ${file.lock.user}`)),
         file.kind === 'file' && formatSize(file.size),
         formatTime(file.time),
-        file.user,
+        describeAuthor(file),
         createRow(createButton('⋯', showDetails, 'details', {'aria-label': `Details of ${name}`})),
       ];
     },

@@ -13,7 +13,14 @@ export function formatSize(byteCount) {
   return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)}\u00a0${SIZE_UNITS[exponent]}`;
 }
 
-export const describeRevision = (file) => `Revision ${file.revision} by ${file.user}, ${formatTime(file.time)}`;
+/** Returns the user who saved a revision, or the upload link through which it arrived. It mirrors api.ParseLinkOrigin. */
+export function describeAuthor({user, device}) {
+  const [, linkID, label, sender] = device?.match(/^link:([^:]*):([^:]*):(.*)$/s) ?? [];
+  if (!linkID) return user;
+  return `${sender ? `“${sender}” through link` : 'Link'} “${decodeURIComponent(label) || linkID}” of ${user}`;
+}
+
+export const describeRevision = (file) => `Revision ${file.revision} by ${describeAuthor(file)}, ${formatTime(file.time)}`;
 
 /** Orders numbers in names by value. */
 export const compareNames = new Intl.Collator(undefined, {numeric: true}).compare;

@@ -2,20 +2,33 @@
 
 import {formatNamespaceURL, formatURL, readNamespace, sendRequest, session} from './api.js';
 import {openForm, showSecretLink} from './dialogs.js';
-import {createArchiveLink, createBadge, createBrand, createBreadcrumbs, createButton, createElement, createFileLabel, createHeading, createHint, createRow, createSelect} from './dom.js';
+import {createArchiveLink, createBadge, createBrand, createBreadcrumbs, createButton, createElement, createField, createFileLabel, createHeading, createHint, createRow, createSelect} from './dom.js';
 import {encodePath, formatSize, formatTime, getBaseName, joinPath} from './format.js';
+import {formatSharedURL} from './link-password.js';
 import {readDirectory} from './listings.js';
 import {createPreview} from './preview.js';
 import {createTable} from './table.js';
 
 const DAY_SECONDS = 24 * 3600;
 const LIFETIMES = [[3600, '1 hour'], [DAY_SECONDS, '1 day'], ...[7, 30, 90].map((dayCount) => [dayCount * DAY_SECONDS, `${dayCount} days`])];
+const UPLOAD_LIMITS = [1e9, 10e9, 100e9, 1e12, 10e12].map((byteCount) => [byteCount, formatSize(byteCount)]);
+const ACCESS_KINDS = [['read', 'View and download'], ['upload', 'Only upload files']];
 
-export function openShareForm(namespace, {file_id, path}) {
-  const field = createElement('label', {}, 'Expires after', createSelect({name: 'lifetime'}, LIFETIMES, 7 * DAY_SECONDS));
-  openForm(`Share ${getBaseName(path)}`, [field], 'Create link', async ({lifetime}) => {
-    const link = await sendRequest('POST', formatNamespaceURL(namespace, 'links'), {file_id, lifetime_s: Number(lifetime)});
-    showSecretLink('Read-only link', `#/shared/${link.token}`, `Anyone with this link can read ${link.path} until ${formatTime(link.expires_at)}.`);
+export function openShareForm(namespace, {file_id, path, kind}) {
+  const limitField = createElement('label', {hidden: true}, 'Total size of the uploads', createSelect({name: 'limit'}, UPLOAD_LIMITS, 100e9));
+  const selectAccess = (event) => { limitField.hidden = event.target.value !== 'upload'; };
+  const fields = [
+    kind === 'directory' && [createElement('label', {}, 'People with the link can', createSelect({name: 'access', onchange: selectAccess}, ACCESS_KINDS, 'read')), limitField],
+    createElement('label', {}, 'Expires after', createSelect({name: 'lifetime'}, LIFETIMES, 7 * DAY_SECONDS)),
+    createField('Label (optional; they see it too)', 'label', {required: false, maxlength: 100, autocapitalize: 'sentences'}),
+    createField('Password (optional; at least 8 characters)', 'password', {required: false, minlength: 8, spellcheck: 'false'}),
+  ];
+  openForm(`Share ${getBaseName(path)}`, fields, 'Create link', async ({access, limit, lifetime, label, password}) => {
+    const isUpload = access === 'upload';
+    const link = await sendRequest('POST', formatNamespaceURL(namespace, 'links'),
+      {file_id, lifetime_s: Number(lifetime), ...label && {label}, ...password && {password}, ...isUpload && {upload: true, upload_limit_bytes: Number(limit)}});
+    const hint = `Anyone with this link${password && ' and its password'} can ${isUpload ? 'add files to' : 'read'} ${link.path} until ${formatTime(link.expires_at)}.`;
+    showSecretLink(isUpload ? 'Upload link' : 'Read-only link', `#/${isUpload ? 'upload' : 'shared'}/${link.token}`, hint);
   });
 }
 
@@ -27,7 +40,12 @@ export function createLinksView({namespace}) {
     load: async () => ({items: (await readNamespace(namespace, 'links')).links}),
     getID: (link) => link.id,
     renderCells: (link) => [
-      [createRow(link.path || 'All files', link.inactive_reason && createBadge('Not working', 'error')), link.inactive_reason && createHint(`Because ${link.inactive_reason}.`)],
+      [
+        createRow(link.path || 'All files', link.upload_limit_bytes && createBadge(`Uploads up to ${formatSize(link.upload_limit_bytes)}`),
+          link.has_password && createBadge('Password'), link.inactive_reason && createBadge('Not working', 'error')),
+        link.label && createHint(link.label),
+        link.inactive_reason && createHint(`Because ${link.inactive_reason}.`),
+      ],
       link.user,
       formatTime(link.expires_at),
       createRow((namespace.role === 'owner' || link.user === session.identity.user) && createButton('Revoke', () => revokeLink(link), 'danger')),
@@ -58,7 +76,7 @@ function followRevisions(player, file, formatListingURL, formatPreviewURL) {
 
 export async function createSharedPage([token, ...names]) {
   const path = joinPath(...names);
-  const url = `/v1/shared/${encodeURIComponent(token)}`;
+  const url = formatSharedURL(token);
   const rootRoute = `#/shared/${encodeURIComponent(token)}`;
   const entry = await sendRequest('GET', formatURL(url, {path, limit: 1})).catch((error) => path && error.status === 404 ? null : Promise.reject(error));
   if (!entry) {
@@ -66,9 +84,9 @@ export async function createSharedPage([token, ...names]) {
     parentPage.querySelector('h1').after(createElement('p.card.error', {role: 'alert'}, `${getBaseName(path)} has been moved or deleted.`));
     return parentPage;
   }
-  const {name, file, expires_at} = entry;
+  const {name, label, file, expires_at} = entry;
   const page = createElement('main.public.stack', {},
-    createBrand(), createHeading(file.name || name), createHint(`Shared read-only until ${formatTime(expires_at)}`), path && createBreadcrumbs(rootRoute, name, path));
+    createBrand(), createHeading(file.name || name), label && createElement('p', {}, label), createHint(`Shared read-only until ${formatTime(expires_at)}`), path && createBreadcrumbs(rootRoute, name, path));
   if (file.kind === 'file') {
     // The fragment keeps the media cache from serving parts of an earlier revision.
     const formatPreviewURL = ({file_id, time}) => `${formatURL(`${url}/content`, {path, file_id, preview: true})}#${time}`;

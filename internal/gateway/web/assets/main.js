@@ -11,13 +11,17 @@ import {openForm} from './dialogs.js';
 import {clearNotification, createBrand, createButton, createElement, createField, createHeading, createHint, createListRenderer, createToolbar} from './dom.js';
 import {describeError} from './errors.js';
 import {compareNames} from './format.js';
+import {requireLinkPassword} from './link-password.js';
+import {createUploadPage} from './link-upload.js';
 import {createSharedPage} from './links.js';
 import {createNamespaceView} from './namespace.js';
 import {createSearchForm, createSearchView} from './search.js';
 import {createAuthorizationPage, createInvitationPage, createSignInPage, createStandalonePage, restoreReturnRoute} from './sign-in.js';
 import {pollWhileVisible} from './watch.js';
 
-const PUBLIC_PAGES = new Map([['shared', createSharedPage], ['invitation', createInvitationPage], ['sign-in-failed', createSignInPage]]);
+const PUBLIC_PAGES = new Map([
+  ['shared', requireLinkPassword(createSharedPage)], ['upload', requireLinkPassword(createUploadPage)], ['invitation', createInvitationPage], ['sign-in-failed', createSignInPage],
+]);
 const VIEWS = new Map([['search', createSearchView], ['devices', createDevicesView], ['users', createUsersView], ['cluster', createClusterView]]);
 
 // A list of namespaces reads every shard.
@@ -68,7 +72,7 @@ async function mountView(view) {
 
 async function createPage(signal) {
   const [, section, ...parameters] = location.hash.split('/').map(decodeURIComponent);
-  if (PUBLIC_PAGES.has(section)) return PUBLIC_PAGES.get(section)(parameters);
+  if (PUBLIC_PAGES.has(section)) return PUBLIC_PAGES.get(section)(parameters, signal);
   session.identity ??= await sendRequest('GET', '/v1/me');
   if (section === 'authorize') return createAuthorizationPage(parameters);
   const {namespaces, stale} = await listNamespaces().catch((error) => section === 'cluster' && error.status !== 401 ? {namespaces: []} : Promise.reject(error));
