@@ -53,6 +53,8 @@ var keyScopes = [256]keyScope{
 	prefixMark:            scopeLeadingNamespace,
 	prefixFork:            scopeLeadingNamespace,
 
+	prefixNamePosting: scopeLeadingNamespace,
+
 	prefixUserNamespace:  scopeTrailingNamespace,
 	prefixBlockReference: scopeTrailingNamespace,
 
