@@ -53,8 +53,6 @@ var keyScopes = [256]keyScope{
 	prefixMark:            scopeLeadingNamespace,
 	prefixFork:            scopeLeadingNamespace,
 
-	prefixNamePosting: scopeLeadingNamespace,
-
 	prefixUserNamespace:  scopeTrailingNamespace,
 	prefixBlockReference: scopeTrailingNamespace,
 

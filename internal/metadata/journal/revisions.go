@@ -75,7 +75,6 @@ func (t *transaction) linkEntry(target, parent *entry, name string) *refusal {
 			return reason
 		}
 	}
-	t.writeNamePostings(target, true)
 	link := &journalpb.Link{FileId: target.FileId, StartSeq: t.getNextSeq()}
 	t.buffer.setRecord(newLinkKey(prefixLink, t.namespace, parent.node, api.FoldName(name)), link)
 	return nil
@@ -91,7 +90,6 @@ func (t *transaction) unlinkEntry(target *entry) {
 		t.buffer.setRecord(appendInteger(newOldLinkPrefix(t.namespace, target.parent.node, foldedName), t.getNextSeq()), link)
 	}
 	t.buffer.deleteKey(key)
-	t.writeNamePostings(target, false)
 }
 
 // getPreviousRevision returns the revision of target before this commit, or 0 if it did not exist.
