@@ -27,10 +27,24 @@ func (v *view) searchNames(query *journalpb.Query, answer *journalpb.Answer) *re
 	if cache == nil {
 		cache = nameindex.NewCache(0)
 	}
-	history := getRecord[journalpb.History](v.state, newKey(prefixHistory))
-	key := nameindex.Key{HistoryID: strings.Clone(history.GetId()), Namespace: v.namespace}
-	answer.NextEndFileId = cache.Search(key, nameSource{v, answer}, pattern, cmp.Or(query.EndFileId, nameindex.StartID), getLimit(query, api.MaxSearchLimit))
+	answer.NextEndFileId = cache.Search(v.getNameIndexKey(), nameSource{v, answer}, pattern, cmp.Or(query.EndFileId, nameindex.StartID), getLimit(query, api.MaxSearchLimit))
 	return nil
+}
+
+// RefreshNameIndex is nameindex.Cache.Refresh for a namespace in snapshot, which may be stale.
+// It returns zero values if the shard does not own the namespace.
+func RefreshNameIndex(snapshot kv.Reader, namespace uint64, cache *nameindex.Cache, endID uint64) (nextEndID uint64, isLarge bool) {
+	checked := newCheckedReader(snapshot)
+	current := &view{state: &writeBuffer{Reader: checked}, namespace: namespace, seq: currentSeq}
+	if checkOwner(checked.shard.SplitStatus, namespace) != nil || current.loadHead() != nil {
+		return 0, false
+	}
+	return cache.Refresh(current.getNameIndexKey(), nameSource{view: current}, endID)
+}
+
+func (v *view) getNameIndexKey() nameindex.Key {
+	history := getRecord[journalpb.History](v.state, newKey(prefixHistory))
+	return nameindex.Key{HistoryID: strings.Clone(history.GetId()), Namespace: v.namespace}
 }
 
 // nameSource implements nameindex.Source.

@@ -15,8 +15,12 @@ import (
 // StartID is the endID of the first step of a search.
 const StartID = math.MaxUint64
 
-// indexOverheadBytes approximates the memory of an index without segments.
-const indexOverheadBytes = 512
+const (
+	// indexOverheadBytes approximates the memory of an index without segments.
+	indexOverheadBytes = 512
+	// An index of fewer than minLargeSegmentCount segments is rebuilt in less than 100 ms.
+	minLargeSegmentCount = 16
+)
 
 // Key identifies one journal. The same seq names other entries in another history.
 type Key struct {
@@ -56,15 +60,41 @@ func (c *Cache) GetSize() int64 {
 // descending order, and returns the endID of the next step, or 0 if the search is complete. The result is valid only
 // if source.Err is nil afterwards.
 func (c *Cache) Search(key Key, source Source, pattern Pattern, endID uint64, limit int) uint64 {
-	entry := c.getEntry(key)
+	c.runStep(key, c.getEntry(key), source, func(current *step) { endID = current.findMatches(pattern, source.FindEndID(endID), limit) })
+	return endID
+}
+
+// Refresh runs one step that prepares a cached index for the next search: it applies the journal, and reads the absent
+// segments below endID while the cache has spare capacity. It returns the endID of the next step, or 0 after the last.
+// isLarge reports that the index is cached, and that a search could not rebuild it quickly.
+func (c *Cache) Refresh(key Key, source Source, endID uint64) (nextEndID uint64, isLarge bool) {
+	c.mutex.Lock()
+	entry, isCached := c.entries.Peek(key)
+	hasSpareCapacity := c.sizeBytes < c.capacityBytes-c.capacityBytes/8
+	c.mutex.Unlock()
+	if !isCached {
+		return 0, false
+	}
+	c.runStep(key, entry, source, func(current *step) {
+		if !hasSpareCapacity {
+			endID = 0
+		}
+		for endID = source.FindEndID(endID); endID > 0 && current.hasBudget(); {
+			endID = current.loadSegment(getFirstID(endID - 1)).nextEndID
+		}
+		isLarge = len(current.segments) >= minLargeSegmentCount
+	})
+	return endID, isLarge
+}
+
+// runStep calls run unless the step ends before the index has reached the seq of source.
+func (c *Cache) runStep(key Key, entry *cacheEntry, source Source, run func(*step)) {
 	entry.index.mutex.Lock()
 	defer entry.index.mutex.Unlock()
 	defer c.updateSize(key, entry)
-	current := step{index: &entry.index, source: source, pattern: pattern, capacityBytes: c.capacityBytes - indexOverheadBytes}
-	if !current.applyJournal() {
-		return endID
+	if current := (step{index: &entry.index, source: source, capacityBytes: c.capacityBytes - indexOverheadBytes}); current.applyJournal() {
+		run(&current)
 	}
-	return current.findMatches(source.FindEndID(endID), limit)
 }
 
 func (c *Cache) getEntry(key Key) *cacheEntry {
@@ -82,7 +112,7 @@ func (c *Cache) getEntry(key Key) *cacheEntry {
 func (c *Cache) updateSize(key Key, entry *cacheEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if cached, _ := c.entries.Get(key); cached != entry {
+	if cached, _ := c.entries.Peek(key); cached != entry {
 		return
 	}
 	sizeBytes := indexOverheadBytes + entry.index.sizeBytes

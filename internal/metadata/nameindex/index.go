@@ -46,11 +46,10 @@ type index struct {
 	sizeBytes int64
 }
 
-// step is one call of Cache.Search.
+// step is one call of Cache.Search or Cache.Refresh.
 type step struct {
 	*index
-	source  Source
-	pattern Pattern
+	source Source
 	// capacityBytes bounds index.sizeBytes. Further segments are read for each search.
 	capacityBytes int64
 	scannedBytes  int
@@ -83,10 +82,9 @@ func (s *step) applyJournal() bool {
 }
 
 func (s *step) applyAssignment(assignment Assignment) {
-	offset := assignment.FileID % segmentLength
-	firstID := assignment.FileID - offset
+	firstID := getFirstID(assignment.FileID)
 	if target := s.segments[firstID]; target != nil {
-		s.sizeBytes += target.addName(int(offset), assignment.Name)
+		s.sizeBytes += target.addName(int(assignment.FileID-firstID), assignment.Name)
 		if len(target.addedNames) > maxAddedNames || s.sizeBytes > s.capacityBytes {
 			s.removeSegment(firstID)
 		}
@@ -113,17 +111,17 @@ func (s *step) loadSegment(firstID uint64) *segment {
 }
 
 // findMatches returns the endID of the next step, or 0 after the last segment.
-func (s *step) findMatches(endID uint64, limit int) uint64 {
+func (s *step) findMatches(pattern Pattern, endID uint64, limit int) uint64 {
 	for endID > 0 && limit > 0 {
-		firstID := (endID - 1) / segmentLength * segmentLength
+		firstID := getFirstID(endID - 1)
 		current, staleCount := s.loadSegment(firstID), 0
-		offsets, scannedBytes := current.findCandidates(s.pattern)
+		offsets, scannedBytes := current.findCandidates(pattern)
 		s.scannedBytes += scannedBytes
 		nextEndID := current.nextEndID
 		for _, offset := range offsets {
 			if fileID := firstID + uint64(offset); fileID >= endID {
 				continue
-			} else if !s.source.AddMatch(fileID, s.pattern) {
+			} else if !s.source.AddMatch(fileID, pattern) {
 				staleCount++
 			} else if limit--; limit == 0 {
 				nextEndID = fileID

@@ -114,6 +114,9 @@ func TestSearchMatchesLinearScan(t *testing.T) {
 						delete(source.names, fileID)
 					}
 				}
+				if random.IntN(3) == 0 {
+					refreshAll(cache, Key{Namespace: uint64(namespace)}, source)
+				}
 				words := []string{fmt.Sprintf("a%03d", random.IntN(30)), fmt.Sprint(random.IntN(100))}[:1+random.IntN(2)]
 				var expectedIDs []uint64
 				for _, fileID := range slices.Backward(source.assignedIDs) {
@@ -162,6 +165,31 @@ func TestCachedSearchReadsNoNames(t *testing.T) {
 	searchAll(t, cache, Key{}, source, "draft", 10)
 	require.Positive(t, source.cost)
 	require.Equal(t, []uint64{1}, searchAll(t, cache, Key{}, source, "raf", 10))
+	require.Zero(t, source.cost)
+}
+
+func refreshAll(cache *Cache, key Key, source *memorySource) (isLarge bool) {
+	for endID := uint64(StartID); endID > 0; {
+		source.cost = 0
+		endID, isLarge = cache.Refresh(key, source, endID)
+	}
+	return isLarge
+}
+
+func TestRefreshLeavesNoWorkForASearch(t *testing.T) {
+	cache, source := NewCache(1<<20), &memorySource{names: map[uint64]string{}}
+	source.assignName(1, "draft")
+	require.False(t, refreshAll(cache, Key{}, source))
+	require.Zero(t, cache.GetSize(), "a namespace that was never searched has an index")
+	searchAll(t, cache, Key{}, source, "draft", 10)
+	require.False(t, refreshAll(cache, Key{}, source))
+
+	for fileID := uint64(2); fileID < minLargeSegmentCount*segmentLength; fileID += 100 {
+		source.assignName(fileID, "frame")
+	}
+	source.assignName(1, "final")
+	require.True(t, refreshAll(cache, Key{}, source))
+	require.Equal(t, []uint64{1}, searchAll(t, cache, Key{}, source, "final", 10))
 	require.Zero(t, source.cost)
 }
 

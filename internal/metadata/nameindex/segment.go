@@ -42,6 +42,9 @@ type addedName struct {
 	foldedName []byte
 }
 
+// getFirstID returns the first file ID of the segment that has fileID.
+func getFirstID(fileID uint64) uint64 { return fileID - fileID%segmentLength }
+
 // readSegment uses *buffer as temporary storage.
 func readSegment(source Source, firstID uint64, buffer *[]byte) *segment {
 	created, text, nameCount := &segment{nextEndID: firstID}, (*buffer)[:0], 0

@@ -143,10 +143,13 @@ func (s *Service) selectQueue(query *journalpb.Query) chan<- pendingQuery {
 // startScanWorkers gives searches an eighth of the cores, listings a quarter and catch-up a half, because the Go scheduler has no priorities.
 func (s *Service) startScanWorkers(ctx context.Context) {
 	coreCount := runtime.GOMAXPROCS(0)
-	for queue, count := range map[chan pendingQuery]int{s.saveReads: maxConcurrentScans, s.journalReads: coreCount / 2, s.scans: coreCount / 4, s.searches: coreCount / 8} {
+	for queue, count := range map[chan pendingQuery]int{s.saveReads: maxConcurrentScans, s.journalReads: coreCount / 2, s.scans: coreCount / 4} {
 		for range min(max(count, minConcurrentScans), maxConcurrentScans) {
 			s.workers.Go(func() { s.answerScans(ctx, queue) })
 		}
+	}
+	for range min(max(coreCount/coresPerSearchWorker, 1), maxConcurrentScans) {
+		s.workers.Go(func() { s.answerScans(ctx, s.searches) })
 	}
 }
 
@@ -193,7 +196,7 @@ func (s *Service) answerFromSnapshot(batch []pendingQuery) {
 		for _, pending := range batch {
 			answer := &journalpb.Answer{Refusal: pending.replica.checkHistory(pending.group, pending.query.GetHistoryId())}
 			if answer.Refusal == nil {
-				answer = journal.AnswerIndexedQuery(state, pending.query, s.nameCache)
+				answer = s.nameIndexes.answerQuery(pending.group, state, pending.query)
 			}
 			if err := state.Err(); err != nil {
 				return err

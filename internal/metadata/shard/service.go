@@ -14,7 +14,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
-	"github.com/tessera-drive/tessera/internal/metadata/nameindex"
 	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
@@ -42,7 +41,7 @@ type Service struct {
 	// their read barrier. Each has its own workers, so that listings cannot delay saves or watchers.
 	saveReads, journalReads, scans, searches chan pendingQuery
 	workers                                  sync.WaitGroup
-	nameCache                                *nameindex.Cache
+	nameIndexes                              *nameIndexes
 	// feedSelections maps the filter ID of each open feed to its *feedSelection.
 	feedSelections sync.Map
 
@@ -90,7 +89,7 @@ func NewService(runtime *node.Runtime, histories HistorySource) *Service {
 		saveReads:    make(chan pendingQuery, maxQueuedQueries),
 		journalReads: make(chan pendingQuery, maxQueuedQueries),
 		searches:     make(chan pendingQuery, maxQueuedSearches),
-		nameCache:    newNameCache(),
+		nameIndexes:  newNameIndexes(),
 		replicas:     map[multiraft.GroupID]*replica{},
 		endpoints:    map[multiraft.GroupID]*endpoint{},
 	}
@@ -139,6 +138,7 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 		return s.readStatistics(requestContext, source, request)
 	})
 	s.startScanWorkers(ctx)
+	s.workers.Go(func() { s.nameIndexes.refreshPeriodically(ctx) })
 	s.workers.Go(func() { s.followLeadership(ctx, getEndpoint) })
 	s.workers.Go(func() { s.recordHistories(ctx, getEndpoint) })
 	s.workers.Go(func() { s.runMigrations(ctx, getEndpoint) })
