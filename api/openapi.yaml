@@ -779,6 +779,10 @@ paths:
         - $ref: "#/components/parameters/path_query"
         - $ref: "#/components/parameters/file_id"
         - $ref: "#/components/parameters/seq"
+        - name: children
+          in: query
+          description: "Limits the archive to the direct children with these file IDs, and their descendants: at most 4,096 ascending IDs or ranges, such as `4-9,12`. An ID of no child is ignored."
+          schema: {type: string}
       responses:
         "200":
           description: "The archive. A body that is shorter than `Content-Length` is incomplete."

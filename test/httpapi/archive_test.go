@@ -40,6 +40,7 @@ func TestArchive(t *testing.T) {
 		"block.size": "65536", "block.chunker": "fixed", "purge.enabled": "true", "gateway.archive_index_size": "1200000",
 	}})
 	t.Run("contents", func(t *testing.T) { testArchiveContents(t, cluster) })
+	t.Run("selected children", func(t *testing.T) { testArchiveSelection(t, newAdministrator(t, cluster)) })
 	t.Run("pages and the entry limit", func(t *testing.T) { testArchiveLimit(t, newAdministrator(t, cluster)) })
 	t.Run("changes during the download", func(t *testing.T) { testChangesDuringArchives(t, newAdministrator(t, cluster)) })
 }
@@ -159,4 +160,17 @@ func testChangesDuringArchives(t *testing.T, owner *device) {
 	for _, check := range checks {
 		check()
 	}
+}
+
+func testArchiveSelection(t *testing.T, owner *device) {
+	_, prefix := owner.createNamespace()
+	var fileIDs []any
+	for _, path := range []string{"first", "omitted", "job/nested/a", "last"} {
+		fileIDs = append(fileIDs, owner.createFile(prefix, path, path)["file_id"])
+	}
+	response := owner.send("GET", fmt.Sprintf("%s/archive?children=%s,4-%s", prefix, fileIDs[0], fileIDs[3]), nil)
+	require.Equal(t, map[string]string{"first": "first", "job/": "", "job/nested/": "", "job/nested/a": "job/nested/a", "last": "last"}, readArchive(t, response.body))
+	require.Equal(t, map[string]string{"first": "first"}, readArchive(t, owner.send("GET", prefix+"/archive?children=1-99&seq=1", nil).body))
+	owner.send("GET", fmt.Sprintf("%s/archive?children=%s", prefix, fileIDs[2]), nil).requireStatus(404) // It is no direct child.
+	owner.send("GET", prefix+"/archive?children=", nil).requireStatus(400)
 }

@@ -19,7 +19,7 @@ import (
 )
 
 func init() {
-	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/archive", parameters: []string{"path", "file_id", "seq"}, handle: bindHandler(fileEndpoints.getArchive), class: workclass.Bulk})
+	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/archive", parameters: []string{"path", "file_id", "seq", "children"}, handle: bindHandler(fileEndpoints.getArchive), class: workclass.Bulk})
 	registerSharedRead("/archive", linkEndpoints.getSharedArchive, "path", "file_id")
 }
 
@@ -29,6 +29,8 @@ type archiveRequest struct {
 	// shared is nil unless the caller is the visitor of a link.
 	shared *sharedCall
 	root   api.FileInfo
+	// children is nil unless only some children of root are selected.
+	children fileIDRanges
 	// name is the file name of the archive, without its extension.
 	name string
 	// seq is 0 if the namespace has no commit. headSeq was the end of the journal before the listing.
@@ -55,6 +57,11 @@ func (h fileEndpoints) getArchive(ctx context.Context, call *call) error {
 		return err
 	}
 	request := archiveRequest{call: call, root: root, name: path.Base(cmp.Or(root.Path, namespace.Name)), seq: selector.Seq, headSeq: namespace.Seq}
+	if call.query.Has("children") {
+		if request.children, err = parseFileIDRanges(call.query.Get("children")); err != nil {
+			return err
+		}
+	}
 	return request.serve(ctx)
 }
 

@@ -29,11 +29,26 @@ func (r *archiveRequest) releaseEntries() {
 	}
 }
 
-// listEntries sets entries to the descendants of root that the caller may see, depth first.
-func (r *archiveRequest) listEntries(ctx context.Context) error {
+// listEntries sets entries to the selected descendants of root that the caller may see, depth first.
+func (r *archiveRequest) listEntries(ctx context.Context) (err error) {
+	if r.children != nil {
+		err = r.listSelectedChildren(ctx)
+	} else {
+		err = r.listDescendants(ctx, r.root.FileID)
+	}
+	if err == nil && r.shared != nil {
+		err = r.removeUnsharedEntries(ctx)
+	}
+	if err == nil {
+		archive.SanitizeNames(r.entries)
+	}
+	return err
+}
+
+func (r *archiveRequest) listDescendants(ctx context.Context, directoryID api.FileID) error {
 	pagination := shard.Pagination{Limit: archivePageLength}
 	for hasMore := r.seq != 0; hasMore; hasMore = pagination.Token != "" {
-		page, err := r.handler.shards.ListSubtree(ctx, r.scope, shard.Selector{FileID: r.root.FileID, Seq: r.seq}, pagination)
+		page, err := r.handler.shards.ListSubtree(ctx, r.scope, shard.Selector{FileID: directoryID, Seq: r.seq}, pagination)
 		if err != nil {
 			return err
 		}
@@ -43,12 +58,6 @@ func (r *archiveRequest) listEntries(ctx context.Context) error {
 		r.watchdog.RecordProgress()
 		pagination.Token = page.NextPageToken
 	}
-	if r.shared != nil {
-		if err := r.removeUnsharedEntries(ctx); err != nil {
-			return err
-		}
-	}
-	archive.SanitizeNames(r.entries)
 	return nil
 }
 

@@ -19,7 +19,8 @@ var assets embed.FS
 
 // contentSecurityPolicy allows only the gateway's own scripts. Uploaded files do not qualify, because
 // they never have a script's media type. Trusted Types without a policy disables innerHTML and similar sinks.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; media-src 'self'; " +
+// Frames hold the browser's PDF viewer, which runs in an origin of its own.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; media-src 'self'; frame-src 'self'; " +
 	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 // The tables replace package mime, whose results depend on the host's configuration.
@@ -32,6 +33,7 @@ var (
 		".png": "image/png", ".svg": "image/svg+xml", ".webp": "image/webp",
 		".m4v": "video/mp4", ".mov": "video/quicktime", ".mp4": "video/mp4", ".webm": "video/webm",
 		".flac": "audio/flac", ".m4a": "audio/mp4", ".mp3": "audio/mpeg", ".ogg": "audio/ogg", ".wav": "audio/wav",
+		".pdf": "application/pdf",
 	}
 )
 

@@ -3,27 +3,31 @@
 import {commitOperations, createOperation, formatNamespaceURL, readListing, readNamespace, readSeq, sendRequest, session} from './api.js';
 import {recordBase} from './bases.js';
 import {planCompanionRestore} from './companions.js';
-import {openConfirmation, openDialog} from './dialogs.js';
-import {createArchiveLink, createBadge, createButton, createElement, createHint, createRow, showNotification} from './dom.js';
-import {describeAuthor, describeRevision, formatSize, formatTime, getBaseName} from './format.js';
+import {openConfirmation, openDialog, showRouteWhileOpen} from './dialogs.js';
+import {createArchiveLink, createBadge, createButton, createElement, createHint, createRow, createToolbar, showNotification} from './dom.js';
+import {describeAuthor, describeRevision, formatEntryRoute, formatSize, formatTime, getBaseName} from './format.js';
 import {openShareForm} from './links.js';
 import {createUnlockButton} from './locks.js';
 import {openMoveForm} from './move.js';
 import {createPreview} from './preview.js';
 import {createTable} from './table.js';
+import {formatThumbnailURL} from './thumbnails.js';
 
+const PREVIEW_EDGE_PIXELS = 1024;
 const LABEL_BY_OP = {create: 'Created', mkdir: 'Created', update: 'Edited', move: 'Moved', delete: 'Deleted', purge: 'Purged'};
 
 /** file.path is valid at file.seq. The path at file.revision differs if an ancestor has moved since. */
 const formatContentURL = (namespace, file, preview) => formatNamespaceURL(namespace, `files/${file.path}`, {revision: file.seq, preview});
 
-export const createFilePreview = (namespace, file) => createPreview(getBaseName(file.path), file.size, formatContentURL(namespace, file, true));
+/** Most browsers cannot decode TIFF, so its thumbnail is shown. */
+export const createFilePreview = (namespace, file) => createPreview(getBaseName(file.path), file.size,
+  /\.tiff?$/i.test(file.path) ? formatThumbnailURL(namespace, file, PREVIEW_EDGE_PIXELS) : formatContentURL(namespace, file, true));
 
 /** Only a current revision becomes the base of the next upload. An earlier one is downloaded for reference. */
 export const createDownloadLink = (namespace, file, isCurrent) => createElement('a.button',
   {href: formatContentURL(namespace, file), download: getBaseName(file.path), onclick: () => { if (isCurrent) recordBase(session.identity.user, namespace, file); }}, 'Download');
 
-function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
+function createHistoryTable({namespace, canEdit}, file, commitAndClose, showRevision) {
   return createTable({
     headings: ['Revision', 'Size', 'Time', 'By', ''],
     emptyText: 'No revisions.',
@@ -39,6 +43,7 @@ function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
         await commitAndClose([createOperation('restore', file, {source_revision: past.revision}), ...companionOperations], `Restored revision ${past.revision}.`);
       }
       const actions = past.revision === file.revision ? createBadge('Current') : hasContent && [
+        createButton('Preview', () => showRevision({...past, seq: past.revision}), '', {'aria-label': `Preview revision ${past.revision}`}),
         createDownloadLink(namespace, {...past, seq: past.revision}, false),
         canEdit && createButton('Restore', restoreRevision, '', {'aria-label': `Restore revision ${past.revision}`}),
       ];
@@ -59,6 +64,10 @@ function createEditorActions(namespace, file, closeDialog, commitAndClose) {
   ];
 }
 
+/** The address has the file ID, so it survives renames and moves. */
+const copyAddress = (namespace, {file_id}) => navigator.clipboard.writeText(`${location.origin}/#/n/${namespace.id}/entry/${file_id}`)
+  .then(() => showNotification('Address copied. It opens for members of this namespace only.'));
+
 /** Shows the entry as of now. The dialog does not update, so its actions conflict with any later change. */
 export async function openDetails(context, {file_id, lock}) {
   const {namespace, canEdit} = context;
@@ -70,16 +79,26 @@ export async function openDetails(context, {file_id, lock}) {
     closeDialog();
     if (message) showNotification(message);
   };
-  const history = createHistoryTable(context, file, commitAndClose);
+  if (context.signal.aborted) return;
+  const preview = createElement('div.stack', {tabindex: -1}, file.kind === 'file' && createFilePreview(namespace, file));
+  function showRevision(shown) {
+    const returnButton = createButton('Show current', () => showRevision(file));
+    const notice = shown === file ? [] : [createElement('div.card.warning', {}, createToolbar(createElement('p', {}, `Earlier version: ${describeRevision(shown)}`), returnButton))];
+    preview.replaceChildren(...notice, createFilePreview(namespace, shown));
+    preview.focus();
+  }
+  const history = createHistoryTable(context, file, commitAndClose, showRevision);
   const dialog = openDialog(getBaseName(file.path), [
-    file.kind === 'file' && createFilePreview(namespace, file),
-    createHint(file.kind === 'symlink' ? `Symbolic link to ${file.target}` : describeRevision(file)),
+    file.kind === 'file' && preview,
+    createHint(file.kind === 'symlink' ? `Symbolic link to ${file.target}` : `Current version: ${describeRevision(file)}`),
     createRow(
       file.kind === 'file' && createDownloadLink(namespace, file, true),
       file.kind === 'directory' && createArchiveLink(formatNamespaceURL(namespace, 'archive', {file_id})),
+      createButton('Copy address', () => copyAddress(namespace, file)),
       canEdit && createEditorActions(namespace, file, closeDialog, commitAndClose)),
     createElement('h3', {}, 'History'),
     history.element,
   ], 'wide');
+  if (file.kind !== 'directory') showRouteWhileOpen(dialog, formatEntryRoute(namespace, file.path));
   await history.refresh();
 }

@@ -11,6 +11,14 @@ export function openDialog(title, content, variant = '') {
   return dialog;
 }
 
+/** Puts route into the address bar, without a navigation, until dialog closes. */
+export function showRouteWhileOpen(dialog, route) {
+  const previousURL = location.href;
+  history.replaceState(null, '', route);
+  const shownURL = location.href;
+  dialog.addEventListener('close', () => location.href === shownURL && history.replaceState(null, '', previousURL));
+}
+
 /** Returns a form that passes its values to submit. */
 export function createForm(fields, submitLabel, submit, variant = 'primary') {
   const submitForm = () => form.reportValidity() && submit(Object.fromEntries(new FormData(form)));
@@ -20,10 +28,11 @@ export function createForm(fields, submitLabel, submit, variant = 'primary') {
 }
 
 /** Opens a form in a dialog, which stays open if submit throws. */
-export function openForm(title, fields, submitLabel, submit) {
+export function openForm(title, fields, submitLabel, submit, successMessage = '') {
   const dialog = openDialog(title, createForm(fields, submitLabel, async (values) => {
     await submit(values);
     dialog.close();
+    if (successMessage) showNotification(successMessage);
   }));
 }
 

@@ -1,7 +1,7 @@
 const timeFormat = new Intl.DateTimeFormat(undefined, {dateStyle: 'medium', timeStyle: 'short'});
 const SIZE_UNITS = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
 const MEDIA_PATTERNS = {
-  image: /\.(avif|bmp|gif|jpe?g|png|svg|webp)$/i,
+  image: /\.(avif|bmp|gif|jpe?g|png|svg|tiff?|webp)$/i,
   video: /\.(m4v|mov|mp4|webm)$/i,
   audio: /\.(flac|m4a|mp3|ogg|wav)$/i,
 };
@@ -12,6 +12,8 @@ export function formatSize(byteCount) {
   const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), SIZE_UNITS.length - 1);
   return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)}\u00a0${SIZE_UNITS[exponent]}`;
 }
+
+export const formatCount = new Intl.NumberFormat().format;
 
 /** Returns the user who saved a revision, or the upload link through which it arrived. It mirrors api.ParseLinkOrigin. */
 export function describeAuthor({user, device}) {
@@ -26,6 +28,9 @@ export const describeRevision = (file) => `Revision ${file.revision} by ${descri
 export const compareNames = new Intl.Collator(undefined, {numeric: true}).compare;
 
 export const encodePath = (path) => path.split('/').map(encodeURIComponent).join('/');
+
+/** The route of a directory shows its listing, and that of a file its details. */
+export const formatEntryRoute = (namespace, path) => `#/n/${namespace.id}/files/${encodePath(path)}`;
 
 export const getBaseName = (path) => path.slice(path.lastIndexOf('/') + 1);
 

@@ -100,6 +100,7 @@ async function renderRoute() {
   const heading = page.querySelector('h1');
   document.title = `${heading.textContent} · Tessera Drive`;
   heading.focus();
+  dispatchEvent(new Event('route-rendered'));
 }
 
 function resetSession() {

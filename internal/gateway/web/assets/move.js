@@ -3,10 +3,11 @@
 
 /** @import {ListedFile, Namespace, Operation} from './types.js' */
 
-import {createOperation, findEntry} from './api.js';
+import {createOperation} from './api.js';
+import {createDestinationField} from './destination-picker.js';
 import {openForm} from './dialogs.js';
 import {createField} from './dom.js';
-import {getBaseName, getParentPath, joinPath} from './format.js';
+import {getBaseName, getParentPath} from './format.js';
 
 /**
  * @param {Namespace} namespace
@@ -15,13 +16,9 @@ import {getBaseName, getParentPath, joinPath} from './format.js';
  */
 export function openMoveForm(namespace, file, commit) {
   const name = getBaseName(file.path);
-  const parentPath = getParentPath(file.path);
-  const fields = [createField('Name', 'destination', {value: name}), createField('Folder', 'directory', {value: `/${parentPath}`})];
-  openForm(`Rename or move ${name}`, fields, 'Save', async (/** @type {Record<string, string>} */ {destination, directory}) => {
+  const directory = createDestinationField(namespace, {file_id: file.parent_id, path: getParentPath(file.path)}, [file]);
+  openForm(`Rename or move ${name}`, [createField('Name', 'destination', {value: name}), directory.element], 'Save', async (/** @type {Record<string, string>} */ {destination}) => {
     if (destination.includes('/')) throw new Error('A name cannot contain "/". To move the entry, change Folder.');
-    const directoryPath = joinPath(...directory.split('/'));
-    const parent = directoryPath === parentPath ? {file_id: file.parent_id, kind: 'directory'} : await findEntry(namespace, {path: directoryPath});
-    if (parent?.kind !== 'directory') throw new Error(`There is no folder called /${directoryPath}. Check its spelling, or create it first.`);
-    return commit(createOperation('move', file, {destination_parent_id: parent.file_id, destination}));
+    return commit(createOperation('move', file, {destination_parent_id: await directory.resolveDirectory(), destination}));
   });
 }

@@ -22,8 +22,9 @@ export function createNamespaceView(namespace, [tabName, ...names], signal) {
   const canEdit = namespace.role !== 'viewer';
   const tabs = TABS.filter((tab) => canEdit || !tab.requiresEditor);
   const currentTab = tabs.find((tab) => tab.name === tabName) ?? tabs[0];
+  const target = tabName === 'entry' ? {path: '', fileID: names[0]} : {path: joinPath(...names)};
   let conflicts; // A promise of the current refresh.
-  const view = currentTab.createView({namespace, path: joinPath(...names), signal, canEdit, getConflicts: () => conflicts});
+  const view = currentTab.createView({namespace, ...target, signal, canEdit, getConflicts: () => conflicts});
   const conflictCount = createElement('span.badge.warning', {hidden: true});
   const connection = createElement('span.badge', {role: 'status'}, 'Connecting');
   const tabLinks = tabs.map((tab) =>

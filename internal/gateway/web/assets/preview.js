@@ -10,6 +10,12 @@ async function readTextPrefix(url) {
   return text;
 }
 
+/** Many browsers of phones have no embedded viewer, or show only the first page in it. */
+const createPDFViewer = (name, url) => [
+  navigator.pdfViewerEnabled ? createElement('iframe', {src: `${url.split('#')[0]}#navpanes=0&view=FitH`, title: name}) : createHint('This browser cannot show a PDF inside a page.'),
+  createElement('a', {href: url, target: '_blank', rel: 'noopener'}, 'Open the PDF in a new tab'),
+];
+
 /** Displays the file at url. HTML appears as source text, and SVG in an img element, which runs no script. */
 export function createPreview(name, size, url) {
   const container = createElement('div.preview');
@@ -17,6 +23,8 @@ export function createPreview(name, size, url) {
   const kind = getMediaKind(name);
   if (!size) {
     showFallback();
+  } else if (/\.pdf$/i.test(name)) {
+    container.append(...createPDFViewer(name, url));
   } else if (kind === 'image') {
     container.append(createElement('img', {src: url, alt: name, onerror: showFallback}));
   } else if (kind !== 'file') {

@@ -3,27 +3,8 @@
 
 /** @import {FileInfo, Namespace, Operation} from './types.js' */
 
-import {commitOperations, readNamespace} from './api.js';
-
-const MAX_OPERATIONS_PER_COMMIT = 4096;
-
-/**
- * Commits operations in as few commits as the limits allow. Returns the number that were left out because they conflict.
- * @param {Namespace} namespace
- * @param {Operation[]} operations
- * @param {number} requiredCount The number of leading operations that cannot be left out.
- */
-async function commitInBatches(namespace, operations, requiredCount) {
-  let skippedCount = 0;
-  for (let start = 0, batchLength = MAX_OPERATIONS_PER_COMMIT; start < operations.length;) {
-    await commitOperations(namespace, operations.slice(start, start + batchLength)).then(() => { start += batchLength; }, (error) => {
-      if (error.code === 'too_large' && batchLength > 1) batchLength /= 2;
-      else if (['conflict', 'purged'].includes(error.code) && start + error.operationIndex >= requiredCount) skippedCount += operations.splice(start + error.operationIndex, 1).length;
-      else throw start ? new Error(`Only ${start} of ${operations.length} entries are restored, and "tessera restore" completes the rest: ${error.message}`) : error;
-    });
-  }
-  return skippedCount;
-}
+import {readNamespace} from './api.js';
+import {commitInBatches} from './batches.js';
 
 /**
  * Undoes deletion, an item of the Deleted listing. Returns the numbers of entries that stay deleted.
@@ -47,6 +28,7 @@ export async function undeleteEntry(namespace, deletion) {
     earlierDeletionCount += page.earlier_deletion_count ?? 0;
     pageToken = page.next_page_token;
   } while (pageToken);
-  omittedCount += await commitInBatches(namespace, operations, operations[0]?.file_id === file_id ? 1 : 0);
+  omittedCount += await commitInBatches(namespace, operations, operations[0]?.file_id === file_id ? 1 : 0,
+    (count) => `Only ${count} of ${operations.length} entries are restored, and "tessera restore" completes the rest`);
   return {omittedCount, earlierDeletionCount};
 }
