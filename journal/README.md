@@ -118,6 +118,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Restoring millions of files](large-restores.md)
 - [One-way import](import.md)
 - [Downloading a tree: `get -r` and ZIP archives](tree-downloads.md)
+- [Search by name, and thumbnails](name-search.md)
 - [Web interface, sign-in and share links](web-interface.md)
 - [Browser actions apply to what was shown](browser-shown-state.md)
 - [Only a gateway's response settles a request](foreign-responses.md)

@@ -80,6 +80,14 @@ func BenchmarkSearch(b *testing.B) {
 	for _, text := range []string{"mov", "c003", "cafe final 2019", "a001 c003", "zanzibar", "xylophone", "9876543", "0412 exr jpg", "zq", "0 1 _ zq", "e0 .m"} {
 		b.Run("warm/"+text, func(b *testing.B) { measurePage(b, text, func() {}) })
 	}
+	var base api.Seq
+	b.Run("after-10000-overwrites/zanzibar", func(b *testing.B) {
+		measurePage(b, "zanzibar", func() {
+			for range 10_000 {
+				base = api.Seq(n.applyBatch(n.newCommit(0, n.newSave("autosave", base)))[0].Seq)
+			}
+		})
+	})
 	b.Run("after-10000-new-files/zanzibar", func(b *testing.B) {
 		measurePage(b, "zanzibar", func() {
 			for range 10_000 / filesPerDirectory {
