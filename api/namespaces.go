@@ -26,6 +26,8 @@ type Identity struct {
 	IsAdministrator bool           `json:"administrator"`
 	HomeNamespace   NamespaceID    `json:"home_namespace"`
 	Chunking        block.Chunking `json:"chunking"`
+	// DeviceNamespace is present if the device can use only that namespace.
+	DeviceNamespace NamespaceID `json:"device_namespace,omitzero"`
 	// Gateways are the URLs of the cluster's gateways, in order.
 	Gateways []string `json:"gateways,omitempty"`
 	// ClusterID stays the same through restores. It is empty if the gateway is older than cluster version 4.
@@ -75,7 +77,7 @@ type NamespaceList struct {
 	IsIncomplete bool `json:"incomplete,omitempty"`
 }
 
-// SetMemberRequest is the body of PUT NS/members/{user}.
+// SetMemberRequest is the body of PUT NS/members/{user} and of PUT NS/groups/{group}.
 type SetMemberRequest struct {
 	// User is optional, and must equal the user in the path.
 	User string `json:"user,omitempty"`
@@ -83,6 +85,8 @@ type SetMemberRequest struct {
 	Role *Role `json:"role,omitempty"`
 	// ExpectedRole, if set, must be the user's current role, or NoRole for a user who is not a member. It requires Role.
 	ExpectedRole Role `json:"expected_role,omitempty"`
+	// LifetimeSeconds is the time from now after which the membership ends. 0 removes an expiry, and nil keeps it.
+	LifetimeSeconds *int64 `json:"lifetime_s,omitempty"`
 }
 
 // NoRole is the SetMemberRequest.ExpectedRole of a user who is not a member.
@@ -92,9 +96,13 @@ const NoRole Role = "none"
 type Member struct {
 	User string `json:"user,omitempty"`
 	Role Role   `json:"role"`
+	// ExpiresAt is present if the membership expires.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 // MemberList holds every member of a namespace, ordered by user.
 type MemberList struct {
 	Members []Member `json:"members"`
+	// Groups is ordered by name. Members does not repeat their users.
+	Groups []GroupMember `json:"groups,omitempty"`
 }

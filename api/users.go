@@ -44,7 +44,12 @@ type CreateDeviceRequest struct {
 	Name string `json:"name"`
 	// IsBackup restricts the device of an administrator to reading backups.
 	IsBackup bool `json:"backup,omitempty"`
+	// Namespace restricts the device to the files of one namespace, of which the user is a member.
+	Namespace *NamespaceID `json:"namespace,omitempty"`
 }
+
+// LastUsePrecision is the time by which Device.LastUsedAt may precede the device's last request.
+const LastUsePrecision = 15 * time.Minute
 
 // Device is a client with its own revocable token.
 type Device struct {
@@ -56,6 +61,10 @@ type Device struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// IsBackup marks a device that can only read backups.
 	IsBackup bool `json:"backup,omitempty"`
+	// Namespace is present if the device can use only that namespace.
+	Namespace NamespaceID `json:"namespace,omitzero"`
+	// LastUsedAt is absent if no use has been recorded.
+	LastUsedAt time.Time `json:"last_used_at,omitzero"`
 	// Token is present only in the reply that creates the device.
 	Token string `json:"token,omitempty"`
 }

@@ -82,24 +82,24 @@ func (c *Client) ResolveNamespace(ctx context.Context, idOrName string) (api.Nam
 	return api.NamespaceList{Namespaces: namespaces}.SelectByName(idOrName)
 }
 
-// ListMembers returns the members of a namespace.
+// ListMembers returns the users that have a membership of their own in a namespace.
 func (c *Client) ListMembers(ctx context.Context, namespace api.NamespaceID) ([]api.Member, error) {
-	list, err := callJSON[api.MemberList](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/members", nil), nil)
+	list, err := c.ListMembersAndGroups(ctx, namespace)
 	return list.Members, err
 }
 
 // SetMember adds user to a namespace or changes the user's role.
 func (c *Client) SetMember(ctx context.Context, namespace api.NamespaceID, user string, role api.Role) error {
-	_, err := callJSON[api.Member](ctx, c, newNamespaceRequest(http.MethodPut, namespace, "/members/"+user, nil), api.Member{Role: role})
+	_, err := c.ShareWithUser(ctx, namespace, user, api.SetMemberRequest{Role: &role})
 	return err
 }
 
 // AddMember makes user an editor of a namespace, unless user is a member already. It returns the resulting role.
 func (c *Client) AddMember(ctx context.Context, namespace api.NamespaceID, user string) (api.Member, error) {
-	return callJSON[api.Member](ctx, c, newNamespaceRequest(http.MethodPut, namespace, "/members/"+user, nil), api.SetMemberRequest{})
+	return c.ShareWithUser(ctx, namespace, user, api.SetMemberRequest{})
 }
 
-// RemoveMember ends user's access to a namespace.
+// RemoveMember ends user's own membership of a namespace. Access through a group remains.
 func (c *Client) RemoveMember(ctx context.Context, namespace api.NamespaceID, user string) error {
 	_, err := callJSON[struct{}](ctx, c, newNamespaceRequest(http.MethodDelete, namespace, "/members/"+user, nil), nil)
 	return err

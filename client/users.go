@@ -53,6 +53,11 @@ func (c *Client) CreateBackupDevice(ctx context.Context, user, name string) (api
 	return callJSON[api.Device](ctx, c, request{method: http.MethodPost, path: getDevicesPath(user)}, api.CreateDeviceRequest{Name: name, IsBackup: true})
 }
 
+// CreateLimitedDevice is CreateDevice for a token that can only read and edit the files of one namespace.
+func (c *Client) CreateLimitedDevice(ctx context.Context, user, name string, namespace api.NamespaceID) (api.Device, error) {
+	return callJSON[api.Device](ctx, c, request{method: http.MethodPost, path: getDevicesPath(user)}, api.CreateDeviceRequest{Name: name, Namespace: &namespace})
+}
+
 // ListDevices returns the devices of user that are not revoked, oldest first.
 func (c *Client) ListDevices(ctx context.Context, user string) ([]api.Device, error) {
 	list, err := callJSON[api.DeviceList](ctx, c, request{method: http.MethodGet, path: getDevicesPath(user)}, nil)

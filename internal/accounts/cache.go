@@ -8,20 +8,24 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/clock"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 )
 
-// accountCache is a gateway's copy of every user and of every device that is not revoked.
+// accountCache is a gateway's copy of every user, of every group and of every device that is not revoked.
 type accountCache struct {
 	clock         *clock.Clock
 	revokedGrants GrantSet
 	// nextExpiryUnixMs is at most the first expiry that NotifyExpiredSessions has not reported. Client.applyMutex guards its changes.
 	nextExpiryUnixMs atomic.Int64
+	// usersWithLostGroups holds the users that notifyGroupRemovalsLocked has not reported. Client.applyMutex guards it.
+	usersWithLostGroups map[string]bool
 
 	mutex          sync.RWMutex
 	version        uint64
 	users          map[string]*User
+	groups         map[uint64]*Group // It includes deleted groups.
 	devicesByToken map[[sha256.Size]byte]*Device
 	// devicesByUser holds the same devices, oldest change first.
 	devicesByUser map[string][]*Device
@@ -38,7 +42,7 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 	defer a.mutex.Unlock()
 	if isNewHistory {
 		a.version, a.users, a.devicesByToken = 0, map[string]*User{}, map[[sha256.Size]byte]*Device{}
-		a.devicesByUser, a.operatorCandidates = map[string][]*Device{}, map[string]int64{}
+		a.devicesByUser, a.operatorCandidates, a.groups = map[string][]*Device{}, map[string]int64{}, map[uint64]*Group{}
 	}
 	if delta.GetVersion() <= a.version || delta.BaseVersion > a.version {
 		return nil
@@ -46,9 +50,13 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 	var revocations []Revocation
 	for _, change := range delta.Changes {
 		a.reportEndedGrantsLocked(change)
+		if group := change.Group; group.GetChangedAt() > a.version {
+			a.groups[group.Id] = group
+		}
 		if user := change.User; user.GetChangedAt() > a.version {
 			previous := a.users[user.Name]
 			a.users[user.Name] = user
+			a.recordLostGroups(previous, user)
 			hasMissedDisabling := previous != nil && !previous.IsDisabled && previous.EnabledAt != user.EnabledAt
 			if user.IsDisabled || hasMissedDisabling {
 				revocations = append(revocations, Revocation{User: user.Name})
@@ -76,7 +84,7 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool) {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
-	device := a.devicesByToken[tokenHash]
+	device := a.findDeviceLocked(tokenHash)
 	user := a.users[device.GetUser()]
 	if user == nil || user.IsDisabled || a.isSessionExpired(device) {
 		return Identity{}, false
@@ -84,10 +92,10 @@ func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool
 	if a.isRevocationPendingLocked(newDeviceGrant(device)) || a.isRevocationPendingLocked(newEnabledGrant(user)) {
 		return Identity{}, false
 	}
-	isAdministrator := user.IsAdministrator && !a.isRevocationPendingLocked(newAdministratorGrant(user))
+	isAdministrator := user.IsAdministrator && device.Namespace == 0 && !a.isRevocationPendingLocked(newAdministratorGrant(user))
 	return Identity{
 		User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: isAdministrator && !device.IsBackup, IsOperator: a.isOperatorLocked(device.Id),
-		IsBackup: device.IsBackup, CanBackUp: isAdministrator,
+		IsBackup: device.IsBackup, CanBackUp: isAdministrator, Namespace: api.NamespaceID(device.Namespace),
 		ExpiresUnixMs: device.ExpiresUnixMs, IsReplayPending: a.isReplayPendingLocked(),
 	}, true
 }

@@ -1,4 +1,4 @@
-// Package accounts implements users, devices, invitations, share links and the audit log. The control group stores
+// Package accounts implements users, groups, devices, invitations, share links and the audit log. The control group stores
 // them: its state machine calls ApplyCommand, and its heartbeats carry the changes to the Client of each gateway.
 package accounts
 
@@ -50,6 +50,7 @@ type Client struct {
 	hasLoaded observable.Value[bool]
 	// lease is used on gateways only.
 	lease leaseHolder
+	uses  deviceUses
 	// recent stays empty on storage nodes. On a gateway it has the version of cache.
 	recent observable.Value[recentAccounts]
 	// requiredVersion is the version of the newest delta that a gateway could not apply.
@@ -61,6 +62,7 @@ type Client struct {
 	// initialDeletedVersion is that of the first AccountDelta; cache never held the devices deleted by then.
 	initialDeletedVersion uint64
 	revocationCallbacks   []func(Revocation)
+	groupRemovalCallbacks []func(isAffected map[string]bool)
 }
 
 // NewClient returns a client without accounts. The caller must call Run.
@@ -87,6 +89,7 @@ func (c *Client) Run(ctx context.Context) error {
 		tasks.Go(func() error { return c.loadAccounts(ctx) })
 		tasks.Go(func() error { return c.failOnMissedRevocation(ctx) })
 		tasks.Go(func() error { return c.revokeExpiredSessions(ctx) })
+		tasks.Go(func() error { return c.storeDeviceUsesPeriodically(ctx) })
 	}
 	return tasks.Wait()
 }

@@ -35,7 +35,7 @@ type recentAccounts struct {
 }
 
 func getChangeVersion(change *controlpb.AccountChange) uint64 {
-	return max(change.User.GetChangedAt(), change.Device.GetChangedAt())
+	return max(change.User.GetChangedAt(), change.Device.GetChangedAt(), change.Group.GetChangedAt())
 }
 
 func selectChangesAfter(changes []*controlpb.AccountChange, version uint64) []*controlpb.AccountChange {
@@ -81,6 +81,7 @@ func (c *Client) applyAccountDeltaLocked(historyID string, delta *controlpb.Acco
 			c.cache.setHistory(historyID)
 		}
 		c.notifyRevocationsLocked(c.cache.applyDelta(delta, isNewHistory))
+		c.notifyGroupRemovalsLocked()
 		if delta.GetBaseVersion() > recent.version {
 			c.requiredVersion.Store(max(c.requiredVersion.Load(), delta.Version))
 			delta = nil

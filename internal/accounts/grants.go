@@ -26,13 +26,16 @@ const (
 	GrantMembership    GrantKind = "membership"    // Namespace, User, StartUnixNano
 
 	// Added in version 4.
-	GrantRole GrantKind = "role" // Namespace, User, StartUnixNano, Role, Version: each role above Role that the membership had before role version Version
+	GrantRole GrantKind = "role" // Namespace, User, StartUnixNano, Role, Version, ExpiryUnixNano: each higher role and later expiry that the membership had before role version Version
 	GrantFile GrantKind = "file" // Namespace, FileID, Version, StartUnixNano: a purged file, with its last revision and the time of that
 	// GrantVersions has Namespace, ID and StartUnixNano: the purged_versions of a shard's revocation in base64, and its cutoff.
 	GrantVersions GrantKind = "versions"
 
 	GrantInvitation GrantKind = "invitation" // User, ID, StartUnixNano: a used or replaced invitation, with the hash of its code and its expiry time
 	GrantIdentity   GrantKind = "identity"   // User, ID, StartUnixNano: the link to the OIDCIdentity with that hash
+
+	GrantGroup       GrantKind = "group"        // ID: a deleted group
+	GrantGroupMember GrantKind = "group_member" // ID, User, StartUnixNano: the membership of a user in a group
 )
 
 // IsPurge reports whether the repetition of a grant of this kind destroys data.
@@ -50,6 +53,8 @@ type Grant struct {
 	Role          api.Role  `json:"role,omitempty"`
 	FileID        uint64    `json:"file_id,omitempty"`
 	Version       uint64    `json:"version,omitempty"`
+	// ExpiryUnixNano is set if the revocation has shortened a membership.
+	ExpiryUnixNano int64 `json:"expiry_unix_nano,omitempty"`
 	// RetentionID is the value in clustermap.Map.RetainedGrants at the time of the revocation, or 0. Package revocations sets it.
 	RetentionID uint64 `json:"retention_id,omitempty"`
 }
@@ -147,6 +152,9 @@ func (c *Client) checkReplayed(ctx context.Context) error {
 // RepeatRevocation revokes grant if it is in effect. The account cache must be current. The error has
 // code FailedPrecondition if the revocation would lock out the last administrator. Gateways only.
 func (c *Client) RepeatRevocation(ctx context.Context, grant Grant) error {
+	if grant.Kind == GrantGroup || grant.Kind == GrantGroupMember {
+		return c.repeatGroupRevocation(ctx, grant)
+	}
 	command := c.buildRevocation(grant)
 	if command == nil {
 		return nil

@@ -7,9 +7,9 @@ const (
 	prefixUser         = "au" // name: User
 	prefixDevice       = "ad" // device ID: Device
 	prefixChange       = "ac" // changed_at: AccountChange
-	prefixDeviceCount  = "an" // user name: number of devices that are not revoked, browser sessions or backup devices
+	prefixDeviceCount  = "an" // user name: number of devices that are neither revoked nor restricted
 	prefixActiveAdmin  = "aa" // name of an enabled administrator with a device: empty
-	prefixSessionCount = "as" // user name: number of browser sessions and backup devices that are not revoked
+	prefixSessionCount = "as" // user name: number of restricted devices that are not revoked; see isRestricted
 	prefixInvitation   = "ai" // user name: Invitation
 	prefixShareLink    = "sl" // namespace ID and link ID: ShareLink
 	keyAuditSeq        = "lv" // counter
@@ -28,4 +28,8 @@ const (
 
 	// Added in version 4.
 	prefixOutbox = "ro" // result of formatOutboxKey: RevokedGrant
+
+	prefixGroup           = "gi" // group ID: UserGroup
+	prefixFoldedGroupName = "gf" // result of foldUserName: name of a group that is not deleted
+	prefixDeviceUse       = "al" // device ID: counter with the time of its last use in Unix milliseconds
 )

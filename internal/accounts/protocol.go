@@ -13,10 +13,11 @@ const (
 	methodListAudit      rpc.Method = 204
 	methodListShareLinks rpc.Method = 207
 	methodListOutbox     rpc.Method = 220
+	methodListDeviceUses rpc.Method = 226
 )
 
 // ForwardedMethods are the methods that a gateway sends through a relay.
-var ForwardedMethods = []rpc.Method{methodListAudit, methodListShareLinks, methodListOutbox}
+var ForwardedMethods = []rpc.Method{methodListAudit, methodListShareLinks, methodListOutbox, methodListDeviceUses}
 
 // Methods that gateways and metadata nodes serve to each other.
 const (
@@ -30,6 +31,8 @@ type (
 	User = controlpb.User
 	// Device is a device's record. Callers must not modify it.
 	Device = controlpb.Device
+	// Group is a group's record. Callers must not modify it.
+	Group = controlpb.UserGroup
 	// ShareLink is the record of a share link.
 	ShareLink = controlpb.ShareLink
 	// AuditEvent is one entry of the audit log.
@@ -51,6 +54,7 @@ type queryService struct {
 func HandleQueries(server *rpc.Server, replica Replica, getHistoryID func() string) {
 	service := queryService{replica, getHistoryID}
 	rpc.HandleUnary(server, methodListOutbox, service.listOutbox)
+	rpc.HandleUnary(server, methodListDeviceUses, service.listDeviceUses)
 	rpc.HandleUnary(server, methodListAudit, service.listAudit)
 	rpc.HandleUnary(server, methodListShareLinks, service.listShareLinks)
 }

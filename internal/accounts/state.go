@@ -44,8 +44,15 @@ func ApplyCommand(batch kv.ReadWriter, version uint64, command *controlpb.Comman
 
 func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
 	if command.CreateUser != nil || command.UpdateUser != nil || command.CreateDevice != nil || command.RevokeDevice != nil ||
-		command.CreateInvitation != nil || command.CreateShareLink != nil || command.RevokeShareLink != nil || command.RevokeShareLinksOfUser != nil {
+		command.CreateInvitation != nil || command.CreateShareLink != nil || command.RevokeShareLink != nil || command.RevokeShareLinksOfUser != nil ||
+		command.ChangeGroup != nil {
 		err = w.checkActor(command.AuditEvent.GetDeviceId())
+	}
+	if err == nil {
+		err = w.checkActorIsUnlimited(command)
+	}
+	if err == nil && command.ChangeGroup != nil {
+		err = w.changeGroup(command)
 	}
 	if err == nil && command.CreateUser != nil {
 		command.CreateUser.CreatedUnixMs = command.UnixMs
@@ -85,6 +92,7 @@ func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
 	if err == nil && command.ReserveNamespace != nil {
 		err = w.reserveNamespace(command.ReserveNamespace)
 	}
+	w.recordDeviceUses(command.RecordDeviceUses.GetUses())
 	for _, grant := range command.CopiedGrants {
 		w.batch.Delete([]byte(formatOutboxKey(grant)))
 	}
@@ -144,6 +152,9 @@ func (w *accountWriter) updateUser(update *controlpb.UserUpdate) error {
 	}
 	if update.IsDisabled != nil {
 		user.IsDisabled = *update.IsDisabled
+	}
+	if update.ExternalId != nil {
+		user.ExternalId = *update.ExternalId
 	}
 	if err := w.updateAdministratorIndex(user, records.ReadCounter(w.batch, prefixDeviceCount+user.Name)); err != nil {
 		return err
@@ -215,6 +226,7 @@ func (w *accountWriter) revokeDevice(user, deviceID string) error {
 	err := w.writeDevice(device, records.ReadCounter(w.batch, formatCountKey(device))-1)
 	if err == nil && !w.isVersion1 {
 		w.batch.Delete([]byte(formatOriginKey(user, prefixDevice+deviceID)))
+		w.deleteDeviceUse(deviceID)
 		if isExpired := device.ExpiresUnixMs != 0 && w.unixMs >= device.ExpiresUnixMs; !isExpired {
 			w.recordRevocation(newDeviceGrant(device))
 		}
@@ -225,10 +237,14 @@ func (w *accountWriter) revokeDevice(user, deviceID string) error {
 	return err
 }
 
-// formatCountKey returns the key of the counter that includes device. Sessions and backup devices are counted
-// separately: they cannot guarantee an administrator's access.
+// isRestricted reports whether device cannot guarantee an administrator's access.
+func isRestricted(device *Device) bool {
+	return device.ExpiresUnixMs != 0 || device.IsBackup || device.Namespace != 0
+}
+
+// formatCountKey returns the key of the counter that includes device. Restricted devices are counted separately.
 func formatCountKey(device *Device) string {
-	if device.ExpiresUnixMs != 0 || device.IsBackup {
+	if isRestricted(device) {
 		return prefixSessionCount + device.User
 	}
 	return prefixDeviceCount + device.User
@@ -266,7 +282,7 @@ func (w *accountWriter) writeDevice(device *Device, deviceCount uint64) error {
 	if err != nil {
 		return err
 	}
-	if device.ExpiresUnixMs == 0 && !device.IsBackup {
+	if !isRestricted(device) {
 		if err := w.updateAdministratorIndex(user, deviceCount); err != nil {
 			return err
 		}

@@ -33,7 +33,9 @@ type Identity struct {
 	IsAdministrator bool
 	// IsBackup marks a device that has no right of its user, except CanBackUp.
 	IsBackup bool
-	// CanBackUp is set for every device of an administrator.
+	// Namespace is the only namespace that the device can use, or 0. Such a device is no administrator's.
+	Namespace api.NamespaceID
+	// CanBackUp is set for every device of an administrator, unless it has a Namespace.
 	CanBackUp bool
 	// IsOperator marks the device that the bootstrap created. Only it administers the cluster without a quorum of the control group.
 	IsOperator bool
@@ -166,6 +168,16 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, idempotencyKey,
 	})
 }
 
+// SetUserExternalID stores the ID that a provisioning system has for the user called name.
+func (c *Client) SetUserExternalID(ctx context.Context, actor Identity, name, externalID string) error {
+	if err := cmp.Or(api.CheckClusterVersion(c.control.Map().GetClusterVersion(), 4, "an external ID"), api.ValidateExternalID(externalID)); err != nil {
+		return err
+	}
+	return c.executeAndRefresh(ctx, &controlpb.Command{
+		UpdateUser: &controlpb.UserUpdate{Name: name, ExternalId: &externalID}, AuditEvent: actor.NewEvent("user.update", name, "external_id="+externalID),
+	})
+}
+
 // executeUserUpdate makes an update that gives access conditional on the current user.
 // However long it is delayed, it thus cannot undo a later disabling or demotion.
 func (c *Client) executeUserUpdate(ctx context.Context, command *controlpb.Command) error {
@@ -191,7 +203,7 @@ func (c *Client) executeUserUpdate(ctx context.Context, command *controlpb.Comma
 // With a non-empty retrySecret the token is derived from the arguments, so a repeated call returns
 // the same device; retrySecret must then have at least 128 bits that no server stores.
 func (c *Client) CreateDevice(ctx context.Context, actor Identity, user, name, retrySecret string) (*Device, string, error) {
-	return c.createDevice(ctx, actor, user, name, retrySecret, false)
+	return c.createDevice(ctx, actor, user, name, retrySecret, deviceLimit{})
 }
 
 // CreateBackupDevice is CreateDevice for a device that can only read backups. user must be an administrator.
@@ -204,24 +216,25 @@ func (c *Client) CreateBackupDevice(ctx context.Context, actor Identity, user, n
 	} else if !owner.IsAdministrator {
 		return nil, "", api.NewProblem(api.CodeForbidden, "user %q is not an administrator, so it cannot have a backup device", user)
 	}
-	return c.createDevice(ctx, actor, user, name, retrySecret, true)
+	return c.createDevice(ctx, actor, user, name, retrySecret, deviceLimit{isBackup: true})
 }
 
-func (c *Client) createDevice(ctx context.Context, actor Identity, user, name, retrySecret string, isBackup bool) (*Device, string, error) {
+func (c *Client) createDevice(ctx context.Context, actor Identity, user, name, retrySecret string, limit deviceLimit) (*Device, string, error) {
 	label, detail := "device token", name
-	if isBackup {
+	if limit.isBackup {
 		label, detail = "backup device token", name+" backup=true"
+	} else if limit.namespace != 0 {
+		label, detail = "device token of "+limit.namespace.String(), name+" namespace="+limit.namespace.String()
 	}
 	secret, salt := c.deriveSecret(retrySecret, label, user, name), rand.Text()
-	device := NewDevice(user, name, tokenPrefix+c.applySalt(secret, salt))
-	device.IsBackup = isBackup
+	device := limit.newDevice(user, name, tokenPrefix+c.applySalt(secret, salt))
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
 		RequestId: c.deriveSecret(retrySecret, "create device"), RequestDigest: computeSecretID(tokenPrefix + secret), Salt: salt,
 		CreateDevice: device, AuditEvent: actor.NewEvent("device.create", user+"/"+device.Id, detail),
 	})
 	token := tokenPrefix + c.applySalt(secret, receipt.Salt)
-	device = NewDevice(user, name, token)
-	device.CreatedUnixMs, device.IsBackup = receipt.UnixMs, isBackup
+	device = limit.newDevice(user, name, token)
+	device.CreatedUnixMs = receipt.UnixMs
 	return device, token, err
 }
 

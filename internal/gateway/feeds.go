@@ -58,6 +58,11 @@ func (g *Gateway) newHub(ctx context.Context, shards *shard.Client) *fanout.Hub 
 		RingBytes:             ringBytes,
 		FeedTimeout:           feedTimeout,
 		MaxCoalescingInterval: maxCoalescingInterval,
+		GetGroups:             g.control.Accounts.GetUserGroups,
+	})
+	g.control.Accounts.OnGroupRemoval(func(isAffected map[string]bool) {
+		g.files.ForgetAllEditors()
+		hub.CloseStreams(func(identity fanout.Identity) bool { return isAffected[identity.User] }, fanout.ErrAccessChanged)
 	})
 	g.control.Accounts.OnRevocation(func(revocation accounts.Revocation) {
 		hub.CloseStreams(func(identity fanout.Identity) bool {
@@ -129,6 +134,14 @@ func (g *Gateway) startFeed(ctx context.Context, group *errgroup.Group, shardInd
 func (g *Gateway) closeUnverifiedStreams(ctx context.Context) error {
 	for wait.Sleep(ctx, time.Second) == nil {
 		g.handler.VerifyStreams(ctx)
+	}
+	return nil
+}
+
+// recordWatchingDevices counts an open stream as a use of its device, until ctx ends.
+func (g *Gateway) recordWatchingDevices(ctx context.Context) error {
+	for wait.Sleep(ctx, time.Minute) == nil {
+		g.hub.VisitIdentities(func(identity fanout.Identity) { g.control.Accounts.RecordDeviceUse(identity.DeviceID) })
 	}
 	return nil
 }

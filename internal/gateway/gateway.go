@@ -75,6 +75,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	group.Go(func() error { return g.reach.run(backendContext) })
 	group.Go(func() error { return g.channels.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
+	group.Go(func() error { return g.recordWatchingDevices(backendContext) })
 	group.Go(func() error { return g.revocations.Run(backendContext) })
 	if runtime.TicketKeys != nil {
 		distributor := newTicketKeyDistributor(runtime)
@@ -120,7 +121,7 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	g.revocations = revocations.NewLog(runtime, g.control, g.control.Accounts, g.shards)
 	g.control.Accounts.SetShardVersions(g.shards)
 	g.reach = newReachMonitor(runtime, g.control, shardPool)
-	servedShards := g.shards.WithReplayGate(g.revocations.WaitForShard)
+	servedShards := g.shards.WithReplayGate(g.revocations.WaitForShard).WithGroups(g.control.Accounts.GetUserGroups)
 	g.files = files.NewService(runtime, g.control, servedShards, g.buffers)
 	g.hub = g.newHub(ctx, servedShards)
 	g.announcements = g.newAnnouncementRelay(ctx, servedShards)

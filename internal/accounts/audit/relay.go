@@ -124,15 +124,9 @@ func convertRecord(record *journalpb.AuditRecord) *accounts.AuditEvent {
 	}
 	switch action := command.Action.(type) {
 	case *journalpb.Command_SetMember:
-		if member := action.SetMember; member.IsRepeated && member.Role != "" {
-			event.User, event.Action, event.Detail = "", "namespace.share", member.User+" as "+member.Role+" repeated in a new history"
-		} else if member.IsRepeated {
-			event.User, event.Action, event.Detail = "", "namespace.unshare", member.User+" repeated in a new history"
-		} else if member.Role == "" {
-			event.Action, event.Detail = "namespace.unshare", member.User
-		} else {
-			event.Action, event.Detail = "namespace.share", member.User+" as "+cmp.Or(record.Result.Role, member.Role)
-		}
+		describeMemberChange(event, action.SetMember, record.Result)
+	case *journalpb.Command_ExpireMember:
+		event.Action, event.Detail = "namespace.unshare", describePrincipal(action.ExpireMember, "")+" expired"
 	case *journalpb.Command_UpdateNamespace:
 		event.Action, event.Detail = describeUpdate(action.UpdateNamespace, record.Result.PreviousName)
 	case *journalpb.Command_PurgeSuperseded:

@@ -148,6 +148,7 @@ func ConvertShardRevocation(namespace uint64, revocation *shard.Revocation) acco
 		grant.Kind, grant.FileID, grant.Version, grant.StartUnixNano = accounts.GrantFile, revocation.FileId, revocation.Revision, revocation.RevisionUnixNano
 	case revocation.Role != "":
 		grant.Kind, grant.Role, grant.Version = accounts.GrantRole, api.Role(revocation.Role), revocation.RoleVersion
+		grant.ExpiryUnixNano = revocation.ExpiryUnixNano
 	}
 	return grant
 }
@@ -156,7 +157,7 @@ func (l *Log) repeatInShard(ctx context.Context, grant accounts.Grant) error {
 	if grant.Kind == accounts.GrantMembership {
 		return l.repeatRemoval(ctx, grant)
 	}
-	revocation := &shard.Revocation{User: grant.User, JoinUnixNano: grant.StartUnixNano, Role: string(grant.Role), RoleVersion: grant.Version}
+	revocation := &shard.Revocation{User: grant.User, JoinUnixNano: grant.StartUnixNano, Role: string(grant.Role), RoleVersion: grant.Version, ExpiryUnixNano: grant.ExpiryUnixNano}
 	if grant.Kind == accounts.GrantFile {
 		revocation = &shard.Revocation{FileId: grant.FileID, Revision: grant.Version, RevisionUnixNano: grant.StartUnixNano}
 	}

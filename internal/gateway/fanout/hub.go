@@ -64,6 +64,8 @@ type Config struct {
 	// MaxCoalescingInterval is the longest time that an entry may wait to
 	// share a write with later entries.
 	MaxCoalescingInterval time.Duration
+	// GetGroups is nil if no user has a group.
+	GetGroups shard.GroupSource
 }
 
 // Stats holds a Hub's gauges and cumulative counters.
@@ -250,6 +252,21 @@ func (h *Hub) CloseStreams(matches func(Identity) bool, reason *api.Problem) {
 			}
 		})
 	}
+}
+
+// VisitIdentities calls visit for each subscription. visit must not block.
+func (h *Hub) VisitIdentities(visit func(Identity)) {
+	for _, feed := range h.getFeeds() {
+		feed.visitSubscribers(func(stream *Stream) { visit(stream.identity) })
+	}
+}
+
+// ListWatchingUsers returns the user of each stream that watches namespace.
+func (h *Hub) ListWatchingUsers(namespace api.NamespaceID) (users []string) {
+	if topic := h.getFeed(h.config.Journal.GetShard(namespace)).findTopic(namespace); topic != nil {
+		topic.visitSubscribers(func(stream *Stream) { users = append(users, stream.identity.User) })
+	}
+	return users
 }
 
 // Reset ends every stream and forgets every entry.

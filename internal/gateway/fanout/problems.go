@@ -11,6 +11,9 @@ var errFeedReset = api.NewProblem(api.CodeUnavailable, "the gateway's feed resta
 // With api.CodeUnavailable, every watcher of a split range would open a connection to another gateway.
 var errNamespaceMoved = api.NewProblem(api.CodeOverloaded, "a watched namespace has moved to another shard; reconnect")
 
+// ErrAccessChanged ends a stream whose user has lost one of possibly several memberships. It has the code of errNamespaceMoved.
+var ErrAccessChanged = api.NewProblem(api.CodeOverloaded, "the user's memberships have changed; reconnect")
+
 var errStaleFeed = api.NewProblem(api.CodeUnavailable, "this gateway cannot reach a quorum of a watched namespace's shard; reconnect to another gateway")
 
 var errTooManyHeldBytes = api.NewProblem(api.CodeUnavailable, "other streams of this user are still receiving too many large entries; reconnect")

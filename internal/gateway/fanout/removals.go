@@ -42,7 +42,19 @@ func (s *Stream) recordRemoval(namespace api.NamespaceID, feedPosition uint64) {
 
 // closeIfRemoved can wait for the check, because the stream starts only after it.
 func (s *Stream) closeIfRemoved(positions *membershipPositions) {
-	if positions.isChecked && positions.removal > positions.check {
+	switch {
+	case !positions.isChecked || positions.removal <= positions.check:
+	case len(s.listGroups()) > 0: // The user may have another membership, which only a new check shows.
+		s.Close(ErrAccessChanged)
+	default:
 		s.Close(newAccessRemovedProblem(positions.namespace))
 	}
+}
+
+// listGroups returns the current groups of the stream's user.
+func (s *Stream) listGroups() (groupIDs []uint64) {
+	if getGroups := s.hub.config.GetGroups; getGroups != nil {
+		groupIDs, _ = getGroups(s.identity.User)
+	}
+	return groupIDs
 }

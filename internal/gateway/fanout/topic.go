@@ -230,10 +230,11 @@ func (t *topic) visitSubscribers(visit func(*Stream)) {
 	}
 }
 
-// closeUserStreams ends the streams through which user watches the topic, unless their access was checked at or after feedPosition.
-func (t *topic) closeUserStreams(user string, feedPosition uint64) {
+// closeUserStreams ends the streams through which the users of principal watch the topic, unless their access was checked at or after feedPosition.
+func (t *topic) closeUserStreams(principal string, feedPosition uint64) {
+	groupID, isGroup := shard.ParseGroupPrincipal(principal)
 	t.visitSubscribers(func(stream *Stream) {
-		if stream.identity.User == user {
+		if stream.identity.User == principal || isGroup && slices.Contains(stream.listGroups(), uint64(groupID)) {
 			stream.recordRemoval(t.namespace, feedPosition)
 		}
 	})

@@ -142,6 +142,16 @@ func (s *Service) ForgetEditor(namespace api.NamespaceID, user string) {
 	s.editors.entries.Remove(editorKey{namespace, user})
 }
 
+// ForgetEditors is ForgetEditor for every user of namespace.
+func (s *Service) ForgetEditors(namespace api.NamespaceID) { s.editors.invalidateNamespace(namespace) }
+
+// ForgetAllEditors follows a removal from a group, which no feed reports.
+func (s *Service) ForgetAllEditors() {
+	for namespace := range api.NamespaceID(namespaceVersionCount) {
+		s.editors.invalidateNamespace(namespace)
+	}
+}
+
 // requireRecentEditor is RequireEditor that accepts a cached confirmation.
 func (s *Service) requireRecentEditor(ctx context.Context, scope shard.Scope) error {
 	if s.editors.hasEditor(s.shards.GetShard(scope.Namespace), editorKey{scope.Namespace, scope.User}, time.Now()) {

@@ -77,7 +77,8 @@ func (c *call) isRecoveryRequest() bool {
 // isPrivilegedRequest reports whether the request administers the cluster or an account, or grants access.
 // It is authorized by a linearizable read, which depends on no clock and includes unacknowledged revocations.
 func (c *call) isPrivilegedRequest() bool {
-	return c.access == accessAdministrator || c.access == accessBackup || strings.HasPrefix(c.request.URL.Path, "/v1/users/") || c.request.Pattern == setMemberPattern
+	return c.access == accessAdministrator || c.access == accessBackup || strings.HasPrefix(c.request.URL.Path, "/v1/users/") ||
+		c.request.Pattern == setMemberPattern || c.request.Pattern == setGroupMemberPattern
 }
 
 // verifyCachedAccounts returns nil if the account cache may authorize an ordinary request.

@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	registerEndpoint(endpoint{pattern: "GET " + devicewire.Path, handle: bindHandler(fileEndpoints.openChannel), isUnlimited: true})
+	registerEndpoint(endpoint{pattern: "GET " + devicewire.Path, allowsLimitedDevice: true, handle: bindHandler(fileEndpoints.openChannel), isUnlimited: true})
 }
 
 func (h fileEndpoints) openChannel(_ context.Context, call *call) error {

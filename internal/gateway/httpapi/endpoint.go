@@ -49,6 +49,8 @@ type endpoint struct {
 	handle func(h *Handler, ctx context.Context, call *call) error
 	// isAdministrable lets an administrator call an endpoint of a namespace without the role; see shard.Scope.IsAdministrator.
 	isAdministrable bool
+	// allowsLimitedDevice admits a device that is limited to one namespace outside namespacePath; see checkDeviceLimit.
+	allowsLimitedDevice bool
 	// isLongRunning disables progressTimeout.
 	isLongRunning bool
 	// isUnlimited exempts the endpoint from admission control.
@@ -175,6 +177,13 @@ func (h *Handler) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 	if call.identity, err = call.authorize(ctx); err != nil {
 		return err
 	}
+	if call.identity.DeviceID != "" {
+		h.accounts.RecordDeviceUse(call.identity.DeviceID)
+	}
+	if err := call.checkDeviceLimit(route); err != nil {
+		return err
+	}
+	ctx = shard.WithNamespaceLimit(ctx, call.identity.Namespace)
 	call.announceCache()
 	if length := len(call.getIdempotencyKey()); length > api.MaxIdempotencyKeyBytes {
 		return api.NewProblem(api.CodeInvalidRequest, "%s has %d bytes, the limit is %d", api.HeaderIdempotencyKey, length, api.MaxIdempotencyKeyBytes)

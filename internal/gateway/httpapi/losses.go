@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	registerEndpoint(endpoint{pattern: "GET /v1/losses", handle: bindHandler(fileEndpoints.getLossStatus)})
+	registerEndpoint(endpoint{pattern: "GET /v1/losses", allowsLimitedDevice: true, handle: bindHandler(fileEndpoints.getLossStatus)})
 	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/lost-ranges", parameters: []string{"file_id", "offset"}, handle: bindHandler(fileEndpoints.listLostRanges)})
 }
 

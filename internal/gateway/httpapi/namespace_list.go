@@ -14,6 +14,9 @@ func (h namespaceEndpoints) listNamespaces(ctx context.Context, call *call) erro
 		return err
 	}
 	home := newScope(call.identity, api.DeriveHomeNamespaceID(call.identity.User))
+	if call.checkNamespaceLimit(home.Namespace) != nil {
+		return call.writeResult(h.listOnlyNamespace(ctx, newScope(call.identity, call.identity.Namespace)))
+	}
 	if isPartial {
 		return call.writeResult(h.listAvailableNamespaces(ctx, home))
 	}
@@ -38,4 +41,13 @@ func (h namespaceEndpoints) listAvailableNamespaces(ctx context.Context, home sh
 		list.Namespaces = append(list.Namespaces, api.Namespace{ID: home.Namespace, Name: home.User, Role: api.RoleOwner, IsCreator: true, IsUnavailable: true})
 	}
 	return list, err
+}
+
+// listOnlyNamespace reads one shard, which is all that a device with a namespace needs.
+func (h namespaceEndpoints) listOnlyNamespace(ctx context.Context, scope shard.Scope) (api.NamespaceList, error) {
+	namespace, err := h.shards.GetNamespace(ctx, scope)
+	if api.GetCode(err) == api.CodeNamespaceNotFound {
+		return api.NamespaceList{Namespaces: []api.Namespace{}}, nil
+	}
+	return api.NamespaceList{Namespaces: []api.Namespace{namespace}}, err
 }

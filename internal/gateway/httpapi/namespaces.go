@@ -14,8 +14,8 @@ import (
 
 func init() {
 	// The SDK probes a silent gateway with /v1/me, which must not be shed.
-	registerEndpoint(endpoint{pattern: "GET /v1/me", handle: bindHandler(namespaceEndpoints.getIdentity), isUnlimited: true})
-	registerEndpoint(endpoint{pattern: "GET /v1/namespaces", parameters: []string{"partial"}, handle: bindHandler(namespaceEndpoints.listNamespaces)})
+	registerEndpoint(endpoint{pattern: "GET /v1/me", allowsLimitedDevice: true, handle: bindHandler(namespaceEndpoints.getIdentity), isUnlimited: true})
+	registerEndpoint(endpoint{pattern: "GET /v1/namespaces", allowsLimitedDevice: true, parameters: []string{"partial"}, handle: bindHandler(namespaceEndpoints.listNamespaces)})
 	registerEndpoint(endpoint{pattern: "POST /v1/namespaces", handle: bindHandler(namespaceEndpoints.createNamespace)})
 	registerEndpoint(endpoint{pattern: "GET " + namespacePath, handle: bindHandler(namespaceEndpoints.getNamespace)})
 	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/members", handle: bindHandler(namespaceEndpoints.listMembers), isAdministrable: true})
@@ -32,6 +32,9 @@ func (h *Handler) resolveScope(ctx context.Context, call *call, namespaceText st
 	namespace, err := api.ParseNamespaceID(namespaceText)
 	if err != nil {
 		return api.NewProblem(api.CodeNamespaceNotFound, "%v", err)
+	}
+	if err := call.checkNamespaceLimit(namespace); err != nil {
+		return err
 	}
 	call.scope = newScope(call.identity, namespace)
 	call.scope.IdempotencyKey = call.getIdempotencyKey()
@@ -56,6 +59,7 @@ func (h namespaceEndpoints) getIdentity(_ context.Context, call *call) error {
 		DeviceName:      call.identity.DeviceName,
 		IsAdministrator: call.identity.IsAdministrator,
 		HomeNamespace:   api.DeriveHomeNamespaceID(call.identity.User),
+		DeviceNamespace: call.identity.Namespace,
 		Chunking:        settings.GetChunking(h.runtime.Settings),
 		Gateways:        h.control.Map().ListGatewayURLs(),
 		ClusterID:       h.runtime.ClusterID,
@@ -95,8 +99,11 @@ func (h namespaceEndpoints) getNamespace(ctx context.Context, call *call) error 
 }
 
 func (h namespaceEndpoints) listMembers(ctx context.Context, call *call) error {
-	members, err := h.shards.ListMembers(ctx, call.scope)
-	return call.writeResult(api.MemberList{Members: members}, err)
+	list, err := h.shards.ListMembersAndGroups(ctx, call.scope)
+	if err == nil {
+		list.Groups, err = h.nameGroupMembers(ctx, list.Groups)
+	}
+	return call.writeResult(list, err)
 }
 
 func (h namespaceEndpoints) setMember(ctx context.Context, call *call) error {
@@ -118,15 +125,7 @@ func (h namespaceEndpoints) setMember(ctx context.Context, call *call) error {
 	if err := h.revocations.RetireRoleRevocations(ctx, call.scope.Namespace, member.User); err != nil {
 		return err
 	}
-	switch {
-	case request.ExpectedRole != "":
-		member.Role = *cmp.Or(request.Role, new(api.Role))
-		err = h.shards.SetExpectedMember(ctx, call.scope, member.User, member.Role, request.ExpectedRole)
-	case request.Role == nil:
-		member.Role, err = h.shards.AddMember(ctx, call.scope, member.User, api.RoleEditor)
-	default:
-		member.Role, err = *request.Role, h.shards.SetMember(ctx, call.scope, member.User, *request.Role)
-	}
+	member, err = h.shards.ChangeMember(ctx, call.scope, shard.MemberChange{Principal: member.User, Request: request, Now: h.control.Clock.Now()})
 	if err != nil {
 		return err
 	}

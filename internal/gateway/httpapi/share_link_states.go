@@ -27,34 +27,26 @@ func (h *Handler) explainLinkRefusal(link *accounts.ShareLink, role api.Role, wr
 
 // describeShareLinks returns links with the current paths of their targets, and with the reason of each that does not work.
 func (h linkEndpoints) describeShareLinks(ctx context.Context, scope shard.Scope, links []*accounts.ShareLink) ([]api.ShareLink, error) {
-	members, err := h.shards.ListMembers(ctx, scope)
-	if err != nil {
-		return nil, err
-	}
-	roles := make(map[string]api.Role, len(members))
-	for _, member := range members {
-		roles[member.User] = member.Role
-	}
 	described := make([]api.ShareLink, len(links))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelLinkLookupCount)
 	for index, link := range links {
 		described[index] = convertShareLink(link)
-		group.Go(func() error { return h.updateLinkState(ctx, scope, link, &described[index], roles[link.User]) })
+		group.Go(func() error { return h.updateLinkState(ctx, scope, link, &described[index]) })
 	}
 	return described, group.Wait()
 }
 
-func (h linkEndpoints) updateLinkState(ctx context.Context, scope shard.Scope, stored *accounts.ShareLink, link *api.ShareLink, creatorRole api.Role) error {
+func (h linkEndpoints) updateLinkState(ctx context.Context, scope shard.Scope, stored *accounts.ShareLink, link *api.ShareLink) error {
 	creator, err := h.accounts.GetUser(ctx, link.User)
 	if err != nil {
 		return err
 	}
-	_, versions, err := h.shards.GetRoleVersions(ctx, scope, link.User)
-	if err != nil {
+	access, versions, err := h.shards.GetRoleVersions(ctx, shard.Scope{Namespace: scope.Namespace, User: link.User}, link.User)
+	if err != nil && api.GetCode(err) != api.CodeNamespaceNotFound {
 		return err
 	}
-	if link.InactiveReason = h.explainLinkRefusal(stored, creatorRole, versions.GetWriteVersion()); creator.IsDisabled {
+	if link.InactiveReason = h.explainLinkRefusal(stored, access.Role, versions.GetWriteVersion()); creator.IsDisabled {
 		link.InactiveReason = "its creator is disabled"
 	}
 	target, err := h.shards.StatFile(ctx, scope, shard.Selector{FileID: link.FileID})

@@ -31,7 +31,7 @@ func init() {
 	registerEndpoint(endpoint{pattern: "GET /v1/sign-in", access: accessPublic, handle: bindHandler(accountEndpoints.getSignInMethods), isUnlimited: true})
 	registerEndpoint(endpoint{pattern: "POST /v1/sign-in", access: accessPublic, handle: bindHandler(accountEndpoints.signInDevice)})
 	registerEndpoint(endpoint{pattern: "POST /v1/session", access: accessPublic, handle: bindHandler(accountEndpoints.createSession)})
-	registerEndpoint(endpoint{pattern: "DELETE /v1/session", handle: bindHandler(accountEndpoints.deleteSession), isDetached: true})
+	registerEndpoint(endpoint{pattern: "DELETE /v1/session", allowsLimitedDevice: true, handle: bindHandler(accountEndpoints.deleteSession), isDetached: true})
 }
 
 // parseLifetime converts the lifetime_s of a request. Zero selects the default, reduced to maximum.

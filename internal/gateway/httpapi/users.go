@@ -113,11 +113,16 @@ func (h accountEndpoints) createDevice(ctx context.Context, call *call) error {
 	if err := api.ValidateAccountName(request.Name); err != nil {
 		return err
 	}
-	create := h.accounts.CreateDevice
-	if request.IsBackup {
-		create = h.accounts.CreateBackupDevice
+	var device *accounts.Device
+	var token string
+	switch {
+	case request.Namespace != nil:
+		device, token, err = h.createLimitedDevice(ctx, call, user, request)
+	case request.IsBackup:
+		device, token, err = h.accounts.CreateBackupDevice(ctx, call.identity, user, request.Name, call.getRetrySecret())
+	default:
+		device, token, err = h.accounts.CreateDevice(ctx, call.identity, user, request.Name, call.getRetrySecret())
 	}
-	device, token, err := create(ctx, call.identity, user, request.Name, call.getRetrySecret())
 	if err != nil {
 		return err
 	}
@@ -142,9 +147,15 @@ func (h accountEndpoints) listDevices(ctx context.Context, call *call) error {
 		return err
 	}
 	devices, err := h.accounts.ListDevices(ctx, user)
+	if err != nil {
+		return err
+	}
+	lastUses, err := h.accounts.ReadLastUses(ctx, devices)
 	list := api.DeviceList{Devices: []api.Device{}}
 	for _, device := range devices {
-		list.Devices = append(list.Devices, convertDevice(device))
+		converted := convertDevice(device)
+		converted.LastUsedAt = lastUses[device.Id]
+		list.Devices = append(list.Devices, converted)
 	}
 	return call.writeResult(list, err)
 }
@@ -193,7 +204,10 @@ func convertUser(user *accounts.User) api.User {
 }
 
 func convertDevice(device *accounts.Device) api.Device {
-	converted := api.Device{ID: device.Id, User: device.User, Name: device.Name, IsBackup: device.IsBackup, CreatedAt: time.UnixMilli(device.CreatedUnixMs).UTC()}
+	converted := api.Device{
+		ID: device.Id, User: device.User, Name: device.Name, IsBackup: device.IsBackup, Namespace: api.NamespaceID(device.Namespace),
+		CreatedAt: time.UnixMilli(device.CreatedUnixMs).UTC(),
+	}
 	if device.ExpiresUnixMs != 0 {
 		converted.ExpiresAt = time.UnixMilli(device.ExpiresUnixMs).UTC()
 	}

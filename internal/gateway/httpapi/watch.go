@@ -15,7 +15,7 @@ import (
 )
 
 func init() {
-	registerEndpoint(endpoint{pattern: "GET /v1/watch", parameters: []string{"cursor"}, handle: bindHandler(fileEndpoints.watchNamespaces), isUnlimited: true})
+	registerEndpoint(endpoint{pattern: "GET /v1/watch", allowsLimitedDevice: true, parameters: []string{"cursor"}, handle: bindHandler(fileEndpoints.watchNamespaces), isUnlimited: true})
 }
 
 func (h fileEndpoints) watchNamespaces(ctx context.Context, call *call) error {
@@ -74,6 +74,9 @@ func (h fileEndpoints) parseCursors(ctx context.Context, call *call) ([]api.Curs
 	for _, text := range texts {
 		cursor, err := api.ParseCursor(text)
 		if err != nil {
+			return nil, err
+		}
+		if err := call.checkNamespaceLimit(cursor.Namespace); err != nil {
 			return nil, err
 		}
 		if isWatched[cursor.Namespace] {

@@ -15,6 +15,8 @@ func (t *transaction) isAudited() bool {
 	switch t.command.Action.(type) {
 	case *journalpb.Command_SetMember, *journalpb.Command_Purge, *journalpb.Command_PurgeSuperseded, *journalpb.Command_UpdateNamespace:
 		return !t.isRepeatedPurge && (!t.isRedundantRemoval || !t.command.GetSetMember().GetOmitsRedundantAudit())
+	case *journalpb.Command_ExpireMember:
+		return !t.isRedundantRemoval
 	case *journalpb.Command_ReleaseLock:
 		return t.result.Lock != nil && t.result.Lock.User != t.command.User
 	}

@@ -53,7 +53,8 @@ func (c *cachedState) discardRecords() {
 
 // isCacheable excludes every key that DeleteRange or Merge is used on, except by a split.
 func isCacheable(key []byte) bool {
-	return key[0] == prefixHead || key[0] == prefixMember || key[0] == prefixUserNamespace || key[0] == prefixNode || key[0] == prefixLink || key[0] == prefixChildCounts
+	return key[0] == prefixHead || key[0] == prefixMember || key[0] == prefixUserNamespace || key[0] == prefixNode || key[0] == prefixLink || key[0] == prefixChildCounts ||
+		key[0] == prefixGroupIDs
 }
 
 // findWay returns the way whose tag matches key, or else an empty or the oldest one.

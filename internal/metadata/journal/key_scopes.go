@@ -50,11 +50,13 @@ var keyScopes = [256]keyScope{
 	prefixEarlierSpelling: scopeLeadingNamespace,
 	prefixRoleVersions:    scopeLeadingNamespace,
 	prefixUploadLink:      scopeLeadingNamespace,
+	prefixGroupIDs:        scopeLeadingNamespace,
 	prefixMark:            scopeLeadingNamespace,
 	prefixFork:            scopeLeadingNamespace,
 
 	prefixUserNamespace:  scopeTrailingNamespace,
 	prefixBlockReference: scopeTrailingNamespace,
+	prefixExpiry:         scopeTrailingNamespace,
 
 	prefixIdempotency:    scopeShared,
 	prefixLostBlock:      scopeShared,

@@ -14,7 +14,7 @@ import (
 const (
 	prefixShardState      = 'A' //                                             ShardState
 	prefixHead            = 'B' // namespace                                   Head
-	prefixMember          = 'C' // namespace, user                             role
+	prefixMember          = 'C' // namespace, principal                        role; with an expiry: role, NUL, Unix nanoseconds
 	prefixUserNamespace   = 'D' // user, NUL, namespace                        Join
 	prefixNode            = 'E' // namespace, file ID                          Node
 	prefixLink            = 'F' // namespace, directory ID, incarnation, name  Link
@@ -44,6 +44,8 @@ const (
 	prefixAccountVersion  = 'v' //                                             history ID, account version
 	prefixEarlierSpelling = 'y' // as prefixSpelling, NUL, folded name or nothing  the next folded name, or empty
 	prefixFork            = 'f' // namespace, history number                   seq before the namespace's first entry in that history
+	prefixGroupIDs        = 'g' // namespace                                   IDs of its groups, ascending
+	prefixExpiry          = 'e' // Unix nanoseconds, principal, namespace      empty
 	prefixHistoryID       = 'h' // history number                              history ID
 	prefixChangeLog       = 'c' // number of the change after its last one    changed keys of a split's range
 )

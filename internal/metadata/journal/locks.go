@@ -146,7 +146,7 @@ func (t *transaction) releaseLock(path string, isForced bool, expected *journalp
 		op = api.ChangeUnlock
 	case !isForced:
 		return newLockedRefusal(lock)
-	case !t.command.IsAdministrator && t.getRole(t.command.User) != api.RoleOwner:
+	case !t.command.IsAdministrator && t.getCallerRole(t.command.User) != api.RoleOwner:
 		return newRefusal(api.CodeForbidden, "only an owner or an administrator may break the lock of user %q", lock.User)
 	}
 	t.removeLock(file.FileId)

@@ -24,10 +24,21 @@ func getRoleRank(role api.Role) int {
 	return 0
 }
 
-func (v *view) getRole(user string) api.Role {
-	role, _ := v.state.Get(newMemberKey(v.namespace, user))
-	return api.Role(role)
+// getStoredMember also returns a membership that has expired.
+func (v *view) getStoredMember(principal string) member {
+	value, _ := v.state.Get(newMemberKey(v.namespace, principal))
+	return decodeMember(value)
 }
+
+// getMember returns the principal's own membership, which is zero after its expiry. It does not include a user's groups.
+func (v *view) getMember(principal string) member {
+	if stored := v.getStoredMember(principal); !stored.isExpired(v.nowUnixNano) {
+		return stored
+	}
+	return member{}
+}
+
+func (v *view) getRole(principal string) api.Role { return v.getMember(principal).role }
 
 func (v *view) getJoin(user string) *journalpb.Join {
 	stored, _ := v.state.Get(newJoinKey(user, v.namespace))
@@ -46,9 +57,9 @@ func (v *view) loadHead() *refusal {
 	return nil
 }
 
-// authorizeUser loads the head if user has at least requiredRole.
+// authorizeUser loads the head if user, who is the caller, has at least requiredRole.
 func (v *view) authorizeUser(user string, requiredRole api.Role) *refusal {
-	role := v.getRole(user)
+	role := v.getCallerRole(user)
 	if role == "" {
 		return v.newNamespaceNotFound()
 	}
@@ -70,6 +81,7 @@ func (t *transaction) createNamespace(name string) *refusal {
 }
 
 func (t *transaction) executeSetMember(member *journalpb.SetMember) *refusal {
+	t.removeIfExpired(member.User)
 	role := api.Role(member.Role)
 	if current := t.getRole(member.User); member.ExpectedRole != nil && current != api.Role(*member.ExpectedRole) {
 		return newRefusal(api.CodeInvalidState, "user %q has role %q, and expected_role is %q", member.User, cmp.Or(current, api.NoRole), cmp.Or(api.Role(*member.ExpectedRole), api.NoRole))
@@ -78,28 +90,45 @@ func (t *transaction) executeSetMember(member *journalpb.SetMember) *refusal {
 		role = cmp.Or(t.getRole(member.User), role)
 		t.result.Role = string(role)
 	}
+	expiryUnixNano, reason := t.selectExpiry(member, role)
+	if reason != nil {
+		return reason
+	}
 	if t.shard.FormatVersion >= 4 {
-		if reason := t.recordRoleChange(member, role); reason != nil {
+		if reason := t.recordRoleChange(member, role, expiryUnixNano); reason != nil {
 			return reason
 		}
 	} else if member.ReportsRemovedJoin && role == "" && t.getRole(member.User) != "" {
 		t.result.RemovedJoin = t.getJoin(member.User)
 	}
-	return t.setMember(member.User, role)
+	t.result.ExpiryUnixNano = expiryUnixNano
+	return t.storeMember(member.User, role, expiryUnixNano)
 }
 
-// setMember removes user if role is empty.
+// setMember gives user role without an expiry, or removes user if role is empty.
 func (t *transaction) setMember(user string, role api.Role) *refusal {
-	previousRole := t.getRole(user)
-	if role == previousRole {
+	return t.storeMember(user, role, 0)
+}
+
+// storeMember is setMember with an expiry time. user may be the principal of a group.
+func (t *transaction) storeMember(user string, role api.Role, expiryUnixNano int64) *refusal {
+	previous, next := t.getStoredMember(user), member{role, expiryUnixNano}
+	previousRole := previous.role
+	if next == previous {
 		t.isRedundantRemoval = role == ""
 		return nil
 	}
-	if role == api.RoleOwner {
+	// A group may become empty, so only users count as the owners of which one must remain.
+	if groupID, isGroup := ParseGroupPrincipal(user); isGroup {
+		if reason := t.indexGroup(groupID, role != ""); reason != nil {
+			return reason
+		}
+	} else if role == api.RoleOwner {
 		t.head.OwnerCount++
 	} else if previousRole == api.RoleOwner {
 		t.head.OwnerCount--
 	}
+	t.indexExpiry(user, previous.expiryUnixNano, expiryUnixNano)
 	memberKey, indexKey := newMemberKey(t.namespace, user), newJoinKey(user, t.namespace)
 	switch {
 	case t.head.OwnerCount == 0:
@@ -117,10 +146,10 @@ func (t *transaction) setMember(user string, role api.Role) *refusal {
 		if previousRole == "" {
 			t.head.MemberCount++
 			t.storeJoin(indexKey, user)
-		} else if role == api.RoleViewer && !t.isVersion1 {
+		} else if role == api.RoleViewer && previousRole != role && !t.isVersion1 {
 			t.reportRemoval(user, true)
 		}
-		t.buffer.setValue(memberKey, []byte(role))
+		t.buffer.setValue(memberKey, next.encode())
 	}
 	t.storeHead()
 	return nil
@@ -137,8 +166,8 @@ func (t *transaction) recordFirstCommit() {
 		return
 	}
 	key := newJoinKey(t.command.User, t.namespace)
-	stored, _ := t.state.Get(key)
-	if join := decodeRecord[journalpb.Join](stored); join.FirstCommitUnixNano == 0 && !join.IsCreator {
+	stored, isOwnMembership := t.state.Get(key)
+	if join := decodeRecord[journalpb.Join](stored); isOwnMembership && join.FirstCommitUnixNano == 0 && !join.IsCreator {
 		join.FirstCommitUnixNano = max(t.leaderTime, join.TimeUnixNano)
 		t.buffer.setRecord(key, join)
 	}
@@ -152,37 +181,43 @@ func (t *transaction) storeJoin(indexKey []byte, user string) {
 	t.buffer.setRecord(indexKey, &journalpb.Join{TimeUnixNano: t.leaderTime, IsCreator: user == t.command.User})
 }
 
+// getMembership describes the access of user, who is the caller.
 func (v *view) getMembership(user string) *journalpb.Membership {
-	return &journalpb.Membership{Namespace: v.namespace, NamespaceName: v.head.Name, IsArchived: v.head.IsArchived, RenameUnixNano: v.head.RenameUnixNano, Seq: v.head.Seq, Role: string(v.getRole(user))}
+	return &journalpb.Membership{Namespace: v.namespace, NamespaceName: v.head.Name, IsArchived: v.head.IsArchived, RenameUnixNano: v.head.RenameUnixNano, Seq: v.head.Seq, Role: string(v.getCallerRole(user))}
 }
 
+// listMembers returns the users that have a membership of their own.
 func (v *view) listMembers() (members []*journalpb.Membership) {
 	prefix := newKey(prefixMember, v.namespace)
-	for key, role := range scanPrefix(v.state, prefix) {
-		members = append(members, &journalpb.Membership{User: string(key[len(prefix):]), Role: string(role)})
+	for key, value := range scanPrefix(v.state, prefix) {
+		if user, stored := string(key[len(prefix):]), decodeMember(value); !isGroupPrincipal(user) && !stored.isExpired(v.nowUnixNano) {
+			members = append(members, stored.describe(user))
+		}
 	}
 	return members
 }
 
-func listNamespaces(state *writeBuffer, user string) (memberships []*journalpb.Membership) {
-	for key, join := range scanPrefix(state, newUserNamespacePrefix(user)) {
+// listNamespaces returns the principal's own memberships.
+func listNamespaces(state *writeBuffer, principal string, nowUnixNano int64) (memberships []*journalpb.Membership) {
+	for key, join := range scanPrefix(state, newUserNamespacePrefix(principal)) {
 		_, namespace := cutLastInteger(key)
-		if current := (view{state: state, namespace: namespace}); current.loadHead() == nil {
-			membership := current.getMembership(user)
-			membership.Join = decodeRecord[journalpb.Join](join)
-			memberships = append(memberships, membership)
+		if current := (view{state: state, namespace: namespace, nowUnixNano: nowUnixNano}); current.loadHead() == nil {
+			if membership := current.getMembership(principal); membership.Role != "" {
+				membership.Join = decodeRecord[journalpb.Join](join)
+				memberships = append(memberships, membership)
+			}
 		}
 	}
 	return memberships
 }
 
-// listFurtherNamespaces adds the memberships of a prefix of users to answer. It stops once that has api.MaxListLimit.
-func listFurtherNamespaces(state *writeBuffer, users []string, answer *journalpb.Answer) {
-	for _, user := range users {
+// listFurtherNamespaces adds the memberships of a prefix of query.FurtherUsers to answer. It stops once that has api.MaxListLimit.
+func listFurtherNamespaces(state *writeBuffer, query *journalpb.Query, answer *journalpb.Answer) {
+	for _, user := range query.FurtherUsers {
 		if len(answer.Memberships) >= api.MaxListLimit {
 			return
 		}
-		for _, membership := range listNamespaces(state, user) {
+		for _, membership := range listNamespaces(state, user, query.ArrivalUnixNano) {
 			membership.User, answer.Memberships = user, append(answer.Memberships, membership)
 		}
 		answer.FurtherUserCount++

@@ -37,8 +37,8 @@ func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *n
 	case journalpb.Query_UNSPECIFIED:
 		reason = newRefusal(api.CodeInvalidRequest, "query has no type")
 	case journalpb.Query_LIST_NAMESPACES:
-		answer.Memberships = listNamespaces(state, query.User)
-		listFurtherNamespaces(state, query.FurtherUsers, answer)
+		answer.Memberships = listNamespaces(state, query.User, query.ArrivalUnixNano)
+		listFurtherNamespaces(state, query, answer)
 	case journalpb.Query_LIST_ALL_NAMESPACES:
 		listAllNamespaces(state, query, answer)
 	case journalpb.Query_GET_ACCOUNT_VERSION:
@@ -56,9 +56,9 @@ func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *n
 	case journalpb.Query_PLAN_REPLAY:
 		answer.ReplayCommand, reason = planReplay(state, query)
 	case journalpb.Query_PREVIEW_COMMIT:
-		reason = previewCommit(state, query.Command, answer)
+		reason = previewCommit(state, query.Command, query.ArrivalUnixNano, answer)
 	default:
-		current := view{state: state, namespace: query.Namespace}
+		current := view{state: state, namespace: query.Namespace, caller: query.Caller, nowUnixNano: query.ArrivalUnixNano}
 		if reason = current.authorizeQuery(query); reason == nil {
 			current.seq, answer.Seq = current.head.Seq, current.head.Seq
 			reason = current.answerMemberQuery(query, answer)
@@ -79,13 +79,16 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 		if query.Member != "" {
 			answer.RoleVersions = v.getRoleVersions(query.Member)
 		}
+		if query.Member != "" && query.Member == query.User {
+			answer.RoleVersions.WriteVersion = v.getWriteVersion(query.User)
+		}
 		answer.Memberships = append(answer.Memberships, v.getMembership(query.User))
 		answer.LastPurgeSeq, answer.FeedPosition = v.head.LastPurgeSeq, getShardState(v.state).FeedPosition
 		if query.IncludesForks {
 			answer.Forks = v.listForks()
 		}
 	case journalpb.Query_LIST_MEMBERS:
-		answer.Memberships = v.listMembers()
+		answer.Memberships, answer.GroupMemberships = v.listMembers(), v.listGroupMembers()
 	case journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE:
 		return v.describeFile(query, answer)
 	case journalpb.Query_READ_PAGE:
@@ -258,11 +261,11 @@ func (v *view) scanEntries(firstSeq, lastSeq uint64) iter.Seq2[[]byte, []byte] {
 }
 
 // previewCommit executes a commit and discards its writes. For a purge it returns only a recorded result.
-func previewCommit(state *writeBuffer, command *journalpb.Command, answer *journalpb.Answer) *refusal {
+func previewCommit(state *writeBuffer, command *journalpb.Command, nowUnixNano int64, answer *journalpb.Answer) *refusal {
 	if command.GetCommit() == nil && command.GetPurge() == nil {
 		return newRefusal(api.CodeInvalidRequest, "the previewed command is not a commit")
 	}
-	execution := newTransaction(getShardState(state), state, &Events{}, command, 0)
+	execution := newTransaction(getShardState(state), state, &Events{}, command, nowUnixNano)
 	if answer.RecordedResult = execution.findRecordedResult(); answer.RecordedResult != nil || command.GetPurge() != nil {
 		return answer.RecordedResult.GetRefusal()
 	}

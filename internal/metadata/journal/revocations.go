@@ -21,8 +21,8 @@ func (v *view) getRoleVersions(user string) *journalpb.RoleVersions {
 	return decodeRecord[journalpb.RoleVersions](stored)
 }
 
-// recordRoleChange precedes the change of member.User to role, which is empty for a removal.
-func (t *transaction) recordRoleChange(member *journalpb.SetMember, role api.Role) *refusal {
+// recordRoleChange precedes the change of member.User to role, which is empty for a removal, and to expiryUnixNano.
+func (t *transaction) recordRoleChange(member *journalpb.SetMember, role api.Role, expiryUnixNano int64) *refusal {
 	versions := t.getRoleVersions(member.User)
 	if member.BaseRoleVersion != nil && *member.BaseRoleVersion != versions.Version {
 		return newRefusal(CodeStaleRole, "user %q has role version %d, and base_role_version is %d", member.User, versions.Version, *member.BaseRoleVersion)
@@ -31,24 +31,28 @@ func (t *transaction) recordRoleChange(member *journalpb.SetMember, role api.Rol
 		return nil // The version stays, so that revocations can be repeated in any order.
 	}
 	versions.Version = max(versions.Version, t.shard.FileIdFloor) + 1
-	previousRank, rank, editorRank := getRoleRank(t.getRole(member.User)), getRoleRank(role), getRoleRank(api.RoleEditor)
+	previous := t.getMember(member.User)
+	previousRank, rank, editorRank := getRoleRank(previous.role), getRoleRank(role), getRoleRank(api.RoleEditor)
 	if previousRank < editorRank && rank >= editorRank {
-		versions.WriteVersion = versions.Version
+		versions.WriteVersion, versions.WriteUnixNano = versions.Version, t.leaderTime
 	}
 	t.buffer.setRecord(newRoleVersionsKey(t.namespace, member.User), versions)
-	if rank < previousRank {
+	if isShortened := previous.role != "" && previous.outlasts(expiryUnixNano); rank < previousRank || isShortened {
 		t.revocation = &journalpb.Revocation{User: member.User, JoinUnixNano: t.getJoin(member.User).TimeUnixNano, Role: string(role)}
 		if role != "" {
 			t.revocation.RoleVersion = versions.Version
+		}
+		if isShortened {
+			t.revocation.ExpiryUnixNano = expiryUnixNano
 		}
 	}
 	return nil
 }
 
-// planReplay returns the command that repeats a lowered role or a purge, or nil if none is needed. It refuses with
+// planReplay returns the command that repeats a lowered role, a shortened membership or a purge, or nil if none is needed. It refuses with
 // api.CodeInvalidState if the revocation must not be repeated. The command is valid in version 3, to which a restore may return.
 func planReplay(state *writeBuffer, query *journalpb.Query) (*journalpb.Command, *refusal) {
-	current := view{state: state, namespace: query.Namespace, seq: currentSeq}
+	current := view{state: state, namespace: query.Namespace, seq: currentSeq, nowUnixNano: query.ArrivalUnixNano}
 	if current.loadHead() != nil || query.Revocation == nil {
 		return nil, nil
 	}
@@ -77,14 +81,24 @@ func (v *view) planPurgeReplay(revocation *journalpb.Revocation, hasConditions b
 
 func (v *view) planRoleReplay(revocation *journalpb.Revocation, hasConditions bool) (*journalpb.Command, *refusal) {
 	user := revocation.User
-	role, version := v.getRole(user), v.getRoleVersions(user).Version
-	if getRoleRank(role) <= getRoleRank(api.Role(revocation.Role)) || version >= revocation.RoleVersion || v.getJoin(user).TimeUnixNano != revocation.JoinUnixNano {
+	current, version := v.getMember(user), v.getRoleVersions(user).Version
+	role, isLowered := current.role, getRoleRank(current.role) > getRoleRank(api.Role(revocation.Role))
+	isShortened := role != "" && current.outlasts(revocation.ExpiryUnixNano)
+	if !isLowered && !isShortened || version >= revocation.RoleVersion || v.getJoin(user).TimeUnixNano != revocation.JoinUnixNano {
 		return nil, nil
 	}
-	if role == api.RoleOwner && v.head.OwnerCount == 1 {
+	if role == api.RoleOwner && v.head.OwnerCount == 1 && !isGroupPrincipal(user) {
 		return nil, newRefusal(api.CodeInvalidState, "user %q is the only owner", user)
 	}
-	change := &journalpb.SetMember{User: user, Role: revocation.Role, ExpectedRole: new(string(role)), IsRepeated: true}
+	change := &journalpb.SetMember{User: user, Role: string(role), ExpectedRole: new(string(role)), IsRepeated: true}
+	if isLowered {
+		change.Role = revocation.Role
+	}
+	if isShortened && hasConditions {
+		change.ExpiryUnixNano = &revocation.ExpiryUnixNano
+	} else if isShortened {
+		change.Role = "" // Version 3 has no expiry, and the membership must not outlast it.
+	}
 	if hasConditions {
 		change.BaseRoleVersion = &version
 	}
@@ -93,9 +107,9 @@ func (v *view) planRoleReplay(revocation *journalpb.Revocation, hasConditions bo
 
 func (v *view) findOwner() string {
 	prefix := newKey(prefixMember, v.namespace)
-	for key, role := range scanPrefix(v.state, prefix) {
-		if api.Role(role) == api.RoleOwner {
-			return string(key[len(prefix):])
+	for key, value := range scanPrefix(v.state, prefix) {
+		if user := string(key[len(prefix):]); decodeMember(value).role == api.RoleOwner && !isGroupPrincipal(user) {
+			return user
 		}
 	}
 	return ""

@@ -70,7 +70,7 @@ type transaction struct {
 
 func newTransaction(shard *journalpb.ShardState, buffer *writeBuffer, events *Events, command *journalpb.Command, leaderTime int64) transaction {
 	return transaction{
-		view:       view{state: buffer, namespace: command.Namespace, seq: currentSeq},
+		view:       view{state: buffer, namespace: command.Namespace, seq: currentSeq, caller: command.Caller, nowUnixNano: leaderTime},
 		shard:      shard,
 		buffer:     buffer,
 		events:     events,
@@ -117,10 +117,15 @@ func (t *transaction) executeCommand() *journalpb.Result {
 }
 
 func (t *transaction) authorizeCommand() *refusal {
+	if reason := t.checkLimitedDevice(); reason != nil {
+		return reason
+	}
 	if isAdministrativeCommand(t.command) {
 		return t.loadHead()
 	}
 	switch action := t.command.Action.(type) {
+	case *journalpb.Command_ExpireMember:
+		return t.loadHead()
 	case *journalpb.Command_CreateNamespace, *journalpb.Command_RaiseFence, *journalpb.Command_ExpirePages, *journalpb.Command_AdvanceAge,
 		*journalpb.Command_DeleteAuditRecords, *journalpb.Command_RecordLostBlocks, *journalpb.Command_RaiseAccountVersion:
 		return nil
@@ -154,6 +159,8 @@ func (t *transaction) executeAction() *refusal {
 		return t.createNamespace(action.CreateNamespace.Name)
 	case *journalpb.Command_SetMember:
 		return t.executeSetMember(action.SetMember)
+	case *journalpb.Command_ExpireMember:
+		t.isRedundantRemoval = !t.removeIfExpired(action.ExpireMember)
 	case *journalpb.Command_AcquireLock:
 		return t.acquireLock(action.AcquireLock.Path, action.AcquireLock.FileId)
 	case *journalpb.Command_ReleaseLock:

@@ -65,7 +65,7 @@ func ValidateCommand(command *journalpb.Command) error {
 		if role := api.Role(action.SetMember.Role); role != "" && getRoleRank(role) == 0 {
 			return api.NewProblem(api.CodeInvalidRequest, "role is %q, expected owner, editor or viewer", role)
 		}
-		return api.ValidateName(action.SetMember.User)
+		return validatePrincipal(action.SetMember.User)
 	case *journalpb.Command_UpdateNamespace:
 		if quotaBytes := action.UpdateNamespace.GetQuotaBytes(); quotaBytes < 0 {
 			return api.NewProblem(api.CodeInvalidRequest, "quota_bytes is %d, expected 0 or more", quotaBytes)

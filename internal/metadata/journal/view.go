@@ -79,10 +79,13 @@ type view struct {
 	namespace uint64
 	head      *journalpb.Head
 	seq       uint64
+	// caller may be nil. It and nowUnixNano decide only roles. No membership has expired if nowUnixNano is 0.
+	caller      *journalpb.Caller
+	nowUnixNano int64
 }
 
 func (v *view) withSeq(seq uint64) *view {
-	return &view{state: v.state, namespace: v.namespace, head: v.head, seq: seq}
+	return &view{state: v.state, namespace: v.namespace, head: v.head, seq: seq, caller: v.caller, nowUnixNano: v.nowUnixNano}
 }
 
 // selectSeq returns the view as of a seq from a request, where 0 is the end of the journal.

@@ -65,6 +65,8 @@ type Client struct {
 	waitForReplay     ReplayGate
 	membershipBatcher *membershipBatcher
 	routes            *routeCache
+	// getGroups may be nil; see WithGroups.
+	getGroups GroupSource
 }
 
 // NewClientWithTransport returns a client that sends its requests through transport.
@@ -196,7 +198,7 @@ func (c *Client) executeAttempts(ctx context.Context, shard int, command *journa
 		return nil, api.NewProblem(api.CodeTooLarge, "the encoded request has %d bytes, the limit is %d", size, maxBatchBytes)
 	}
 	err = c.sendUntilUnfrozen(ctx, shard, command.HistoryId, func() (_ *journalpb.Refusal, err error) {
-		result, err = c.transport.Execute(ctx, shard, command)
+		result, err = c.transport.Execute(c.setCommandCaller(ctx, command), shard, command)
 		if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal && *mayBeApplied {
 			return nil, rpc.Errorf(rpc.Unavailable, "the outcome is unknown, and the retry after a split was refused: %v", err)
 		}
@@ -222,6 +224,7 @@ func (c *Client) queryShard(ctx context.Context, shard int, query *journalpb.Que
 		return nil, err
 	}
 	err = c.sendUntilUnfrozen(ctx, shard, query.HistoryId, func() (_ *journalpb.Refusal, err error) {
+		c.setQueryCaller(ctx, query)
 		if answer, err = c.transport.Query(ctx, shard, query); err != nil {
 			answer = nil
 		}

@@ -18,7 +18,7 @@ const QuorumWaitTimeout = 3 * time.Second
 
 var errSkippedShard = errors.New("the shard is unreachable")
 
-// ListNamespaces returns the namespaces of which user is a member, ordered by name. It reads every shard.
+// ListNamespaces returns the namespaces of which user or one of their groups is a member, ordered by name. It reads every shard.
 func (c *Client) ListNamespaces(ctx context.Context, user string) ([]api.Namespace, error) {
 	var namespaces []api.Namespace
 	err := c.callWithCurrentRoutes(ctx, func(*cachedRoutes) (err error) {
@@ -70,7 +70,8 @@ func (c *Client) listCurrentNamespaces(ctx context.Context, user string, isSkipp
 	if err := c.checkShard(0); err != nil {
 		return nil, err
 	}
-	batch, leave := c.joinMembershipBatch(user)
+	principals := c.listPrincipals(user)
+	batch, leave := c.joinMembershipBatch(principals...)
 	defer leave()
 	namespaces := []api.Namespace{}
 	for index := range batch.reads {
@@ -82,8 +83,8 @@ func (c *Client) listCurrentNamespaces(ctx context.Context, user string, isSkipp
 			if err := handleFailure(batch.routes, read.shard, err); err != nil {
 				return nil, err
 			}
-		} else if memberships := read.membershipsByUser[user]; len(memberships) > 0 {
-			namespaces = append(namespaces, decodeMemberships(&journalpb.Answer{Memberships: memberships}, read.historyID, user)...)
+		} else if len(read.membershipsByUser) > 0 {
+			namespaces = append(namespaces, mergeMemberships(ctx, principals, read.membershipsByUser, read.historyID)...)
 		}
 	}
 	return namespaces, nil
@@ -93,8 +94,12 @@ func (c *Client) listStaleNamespaces(ctx context.Context, routes routing.Table, 
 	if err := c.passReplayGate(ctx, shard, c.getCluster().HistoryID); err != nil {
 		return nil, err
 	}
-	answer, err := c.queryShard(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user, AllowsStale: true, Coverage: NewCoverage(routes, shard)})
-	namespaces := decodeMemberships(answer, c.getCluster().HistoryID, user)
+	principals := c.listPrincipals(user)
+	memberships, err := collectMemberships(routes, shard, principals, func(query *journalpb.Query) (*journalpb.Answer, error) {
+		query.AllowsStale = true
+		return c.queryShard(ctx, shard, query)
+	})
+	namespaces := mergeMemberships(ctx, principals, memberships, c.getCluster().HistoryID)
 	for index := range namespaces {
 		namespaces[index].IsUnavailable = true
 	}

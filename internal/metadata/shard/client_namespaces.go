@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"time"
 
@@ -105,75 +104,31 @@ func decodeNamespaces(answer *journalpb.Answer, historyID string) []api.Namespac
 	})
 }
 
-// SetMember adds a member or changes a role. Only an owner may call it. The caller checks that user exists.
-func (c *Client) SetMember(ctx context.Context, scope Scope, user string, role api.Role) error {
-	if role == "" {
-		return api.NewProblem(api.CodeInvalidRequest, "role is empty, expected owner, editor or viewer")
-	}
-	_, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: user, Role: string(role)})
-	return err
-}
-
-// SetExpectedMember is SetMember that gives api.CodeInvalidState unless user has expectedRole, which may be api.NoRole.
-func (c *Client) SetExpectedMember(ctx context.Context, scope Scope, user string, role, expectedRole api.Role) error {
-	if role == "" || !slices.Contains([]api.Role{api.NoRole, api.RoleViewer, api.RoleEditor, api.RoleOwner}, expectedRole) {
-		return api.NewProblem(api.CodeInvalidRequest, "role is %.30q and expected_role is %.30q; both must be owner, editor or viewer, and expected_role may be none", role, expectedRole)
-	}
-	command := scope.newCommand(scope.IdempotencyKey)
-	command.RequestDigest = computeRequestDigest([]byte("expected-member:" + string(expectedRole) + ":" + string(role) + ":" + user))
-	if expectedRole == api.NoRole {
-		expectedRole = ""
-	}
-	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role), ExpectedRole: new(string(expectedRole))}}
-	_, err := c.assignRole(ctx, scope, command)
-	return err
-}
-
-// AddMember is SetMember that keeps the role of an existing member. It returns the user's role.
-func (c *Client) AddMember(ctx context.Context, scope Scope, user string, role api.Role) (api.Role, error) {
-	command := scope.newCommand(scope.IdempotencyKey)
-	command.RequestDigest = computeRequestDigest([]byte("add-member:" + string(role) + ":" + user))
-	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role), KeepsExistingRole: true}}
-	result, err := c.assignRole(ctx, scope, command)
-	return api.Role(result.GetRole()), err
-}
-
 // RemoveMember ends the membership of user, if any. An owner may remove anyone
 // but the last owner, and other members may remove themselves.
 func (c *Client) RemoveMember(ctx context.Context, scope Scope, user string) error {
-	_, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: user})
+	_, err := c.removeMember(ctx, scope, &journalpb.SetMember{User: user})
 	return err
 }
 
 // RemoveCurrentMember is RemoveMember that adds an audit record only if user is a member.
 // Before cluster version 4, which writes it to the outbox instead, it returns what FindJoinTime gave before the removal.
 func (c *Client) RemoveCurrentMember(ctx context.Context, scope Scope, user string) (joinUnixNano int64, wasMember bool, err error) {
-	result, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: user, OmitsRedundantAudit: true, ReportsRemovedJoin: true})
+	result, err := c.removeMember(ctx, scope, &journalpb.SetMember{User: user, OmitsRedundantAudit: true, ReportsRemovedJoin: true})
 	return result.GetRemovedJoin().GetTimeUnixNano(), result.GetRemovedJoin() != nil, err
 }
 
 // RepeatMemberRemoval removes scope.User, as an earlier history did. The audit event names no author.
 func (c *Client) RepeatMemberRemoval(ctx context.Context, scope Scope) error {
-	_, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: scope.User, OmitsRedundantAudit: true, IsRepeated: true})
+	_, err := c.removeMember(ctx, scope, &journalpb.SetMember{User: scope.User, OmitsRedundantAudit: true, IsRepeated: true})
 	return err
 }
 
-func (c *Client) changeMember(ctx context.Context, scope Scope, member *journalpb.SetMember) (*journalpb.Result, error) {
+func (c *Client) removeMember(ctx context.Context, scope Scope, member *journalpb.SetMember) (*journalpb.Result, error) {
 	command := scope.newCommand(scope.IdempotencyKey)
-	command.RequestDigest = computeRequestDigest([]byte("member:" + member.Role + ":" + member.User))
+	command.RequestDigest = computeRequestDigest([]byte("member::" + member.User))
 	command.Action = &journalpb.Command_SetMember{SetMember: member}
-	if member.Role != "" {
-		return c.assignRole(ctx, scope, command)
-	}
 	return c.executeInNamespace(ctx, command)
-}
-
-// ListMembers returns the members, ordered by user.
-func (c *Client) ListMembers(ctx context.Context, scope Scope) ([]api.Member, error) {
-	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_LIST_MEMBERS})
-	return convertAll(answer.GetMemberships(), func(membership *journalpb.Membership) api.Member {
-		return api.Member{User: membership.User, Role: api.Role(membership.Role)}
-	}), err
 }
 
 // AcquireLock locks the file at path. If the caller holds the lock already, it returns that lock.

@@ -65,8 +65,8 @@ type membershipBatcher struct {
 	isDelaying bool
 }
 
-// joinMembershipBatch returns a batch for user that has not read anything yet. The caller must call leave.
-func (c *Client) joinMembershipBatch(user string) (batch *membershipBatch, leave func()) {
+// joinMembershipBatch returns a batch for principals that has not read anything yet. The caller must call leave.
+func (c *Client) joinMembershipBatch(principals ...string) (batch *membershipBatch, leave func()) {
 	batcher := c.membershipBatcher
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
@@ -74,9 +74,12 @@ func (c *Client) joinMembershipBatch(user string) (batch *membershipBatch, leave
 		batcher.pending = newMembershipBatch(c.GetRoutes())
 	}
 	batch = batcher.pending
-	batch.users[user], batch.readerCount = struct{}{}, batch.readerCount+1
+	for _, principal := range principals {
+		batch.users[principal] = struct{}{}
+	}
+	batch.readerCount++
 	// A shard of an earlier release reads one user in each query.
-	if !batcher.isDelaying || len(batch.users) == maxUsersPerBatch || c.GetClusterVersion() < 4 {
+	if !batcher.isDelaying || len(batch.users) >= maxUsersPerBatch || c.GetClusterVersion() < 4 {
 		c.startPendingBatchLocked()
 	}
 	return batch, func() {
@@ -124,19 +127,28 @@ func (c *Client) startPendingBatchLocked() {
 
 func (c *Client) readMemberships(ctx context.Context, routes routing.Table, users []string, read *membershipRead) {
 	defer close(read.finished)
-	read.membershipsByUser = map[string][]*journalpb.Membership{}
-	for len(users) > 0 {
-		query := &journalpb.Query{
-			Type: journalpb.Query_LIST_NAMESPACES, User: users[0], FurtherUsers: users[1:], HistoryId: read.historyID, Coverage: NewCoverage(routes, read.shard),
-		}
+	read.membershipsByUser, read.err = collectMemberships(routes, read.shard, users, func(query *journalpb.Query) (*journalpb.Answer, error) {
+		query.HistoryId = read.historyID
 		answer, err := c.queryInHistory(ctx, read.shard, query)
-		if read.historyID, read.err = query.HistoryId, err; err != nil {
-			return
+		read.historyID = query.HistoryId
+		return answer, err
+	})
+}
+
+// collectMemberships calls sendQuery until shard has listed the memberships of all users.
+func collectMemberships(routes routing.Table, shard int, users []string,
+	sendQuery func(*journalpb.Query) (*journalpb.Answer, error)) (map[string][]*journalpb.Membership, error) {
+	membershipsByUser := map[string][]*journalpb.Membership{}
+	for len(users) > 0 {
+		answer, err := sendQuery(&journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: users[0], FurtherUsers: users[1:], Coverage: NewCoverage(routes, shard)})
+		if err != nil {
+			return nil, err
 		}
 		for _, membership := range answer.Memberships {
 			user := cmp.Or(membership.User, users[0])
-			read.membershipsByUser[user] = append(read.membershipsByUser[user], membership)
+			membershipsByUser[user] = append(membershipsByUser[user], membership)
 		}
 		users = users[min(1+int(answer.FurtherUserCount), len(users)):]
 	}
+	return membershipsByUser, nil
 }

@@ -48,6 +48,9 @@ func (s *Service) enqueueQuery(request *rpc.Request, getEndpoint func(group uint
 	if status := target.group.Status(); status.Role != multiraft.RoleLeader && !input.AllowsFollower {
 		return multiraft.ToRPCError(&multiraft.NotLeaderError{Group: multiraft.GroupID(input.Group), Leader: status.Leader})
 	}
+	if input.Query != nil {
+		input.Query.ArrivalUnixNano = target.clock.Now().UnixNano()
+	}
 	if query := input.Query; query.GetAllowsStale() && (query.Type == journalpb.Query_LIST_NAMESPACES || query.Type == journalpb.Query_PREVIEW_COMMIT) {
 		current := s.getReplica(multiraft.GroupID(input.Group))
 		if current == nil {

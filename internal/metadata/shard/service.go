@@ -142,6 +142,7 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 	s.workers.Go(func() { s.followLeadership(ctx, getEndpoint) })
 	s.workers.Go(func() { s.recordHistories(ctx, getEndpoint) })
 	s.workers.Go(func() { s.runMigrations(ctx, getEndpoint) })
+	s.workers.Go(func() { s.removeExpiredMembersPeriodically(ctx, getEndpoint) })
 	s.workers.Go(func() { s.finishPurgesPeriodically(ctx, getEndpoint) })
 	s.advanceAgesPeriodically(ctx, getEndpoint)
 	s.mutex.Lock()

@@ -1184,7 +1184,12 @@ type User struct {
 	EnabledUnixMs  int64 `protobuf:"varint,9,opt,name=enabled_unix_ms,json=enabledUnixMs,proto3" json:"enabled_unix_ms,omitempty"`
 	PromotedUnixMs int64 `protobuf:"varint,10,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
 	// Added in version 4: the time at which oidc_identity was linked, or 0 for an earlier link.
-	LinkedUnixMs  int64 `protobuf:"varint,11,opt,name=linked_unix_ms,json=linkedUnixMs,proto3" json:"linked_unix_ms,omitempty"`
+	LinkedUnixMs int64 `protobuf:"varint,11,opt,name=linked_unix_ms,json=linkedUnixMs,proto3" json:"linked_unix_ms,omitempty"`
+	// Added in version 4: the groups of the user in ascending order, and the time at which the user joined each.
+	GroupIds        []uint64 `protobuf:"fixed64,160,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	GroupJoinUnixMs []int64  `protobuf:"varint,161,rep,packed,name=group_join_unix_ms,json=groupJoinUnixMs,proto3" json:"group_join_unix_ms,omitempty"`
+	// Added in version 4: the ID that a provisioning system has for the user.
+	ExternalId    string `protobuf:"bytes,162,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,6 +1301,27 @@ func (x *User) GetLinkedUnixMs() int64 {
 	return 0
 }
 
+func (x *User) GetGroupIds() []uint64 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *User) GetGroupJoinUnixMs() []int64 {
+	if x != nil {
+		return x.GroupJoinUnixMs
+	}
+	return nil
+}
+
+func (x *User) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
 // OIDCIdentity holds the claims iss and sub of an ID token.
 type OIDCIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1362,7 +1388,9 @@ type Device struct {
 	// Set for a browser session only.
 	ExpiresUnixMs int64 `protobuf:"varint,8,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
 	// Added in version 4. The device can only read backups, and only while its user is an administrator.
-	IsBackup      bool `protobuf:"varint,9,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
+	IsBackup bool `protobuf:"varint,9,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
+	// Added in version 4. If it is not 0, the device can use only this namespace, and token_hash is inverted.
+	Namespace     uint64 `protobuf:"fixed64,160,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1486,13 @@ func (x *Device) GetIsBackup() bool {
 		return x.IsBackup
 	}
 	return false
+}
+
+func (x *Device) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
 }
 
 // Invitation lets the holder of a code create one device. A user has at most one.
@@ -1884,11 +1919,12 @@ func (x *RevokedGrantList) GetGrants() []*RevokedGrant {
 	return nil
 }
 
-// AccountChange is the newest state of one user or one device.
+// AccountChange is the newest state of one user, one device or one group.
 type AccountChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          *User                  `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Device        *Device                `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`
+	Group         *UserGroup             `protobuf:"bytes,160,opt,name=group,proto3" json:"group,omitempty"` // Added in version 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1933,6 +1969,13 @@ func (x *AccountChange) GetUser() *User {
 func (x *AccountChange) GetDevice() *Device {
 	if x != nil {
 		return x.Device
+	}
+	return nil
+}
+
+func (x *AccountChange) GetGroup() *UserGroup {
+	if x != nil {
+		return x.Group
 	}
 	return nil
 }
@@ -2025,7 +2068,8 @@ type UserUpdate struct {
 	EnabledUnixMs  int64 `protobuf:"varint,5,opt,name=enabled_unix_ms,json=enabledUnixMs,proto3" json:"enabled_unix_ms,omitempty"`
 	PromotedUnixMs int64 `protobuf:"varint,6,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
 	// Added in version 4. If set, it must be the user's changed_at, so that a delayed command cannot undo a later change.
-	BaseChangedAt uint64 `protobuf:"varint,7,opt,name=base_changed_at,json=baseChangedAt,proto3" json:"base_changed_at,omitempty"`
+	BaseChangedAt uint64  `protobuf:"varint,7,opt,name=base_changed_at,json=baseChangedAt,proto3" json:"base_changed_at,omitempty"`
+	ExternalId    *string `protobuf:"bytes,160,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"` // Added in version 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2107,6 +2151,13 @@ func (x *UserUpdate) GetBaseChangedAt() uint64 {
 		return x.BaseChangedAt
 	}
 	return 0
+}
+
+func (x *UserUpdate) GetExternalId() string {
+	if x != nil && x.ExternalId != nil {
+		return *x.ExternalId
+	}
+	return ""
 }
 
 type AuditEvent struct {
@@ -2253,9 +2304,12 @@ type Command struct {
 	// Added in version 3: the device that first requested a repeated revoke_device. It need not exist any more.
 	OriginalRevokerId string `protobuf:"bytes,52,opt,name=original_revoker_id,json=originalRevokerId,proto3" json:"original_revoker_id,omitempty"`
 	// Added in version 4. These have their copies, and leave the outbox.
-	CopiedGrants  []*RevokedGrant `protobuf:"bytes,70,rep,name=copied_grants,json=copiedGrants,proto3" json:"copied_grants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CopiedGrants []*RevokedGrant `protobuf:"bytes,70,rep,name=copied_grants,json=copiedGrants,proto3" json:"copied_grants,omitempty"`
+	// Added in version 4.
+	ChangeGroup      *GroupChange   `protobuf:"bytes,160,opt,name=change_group,json=changeGroup,proto3" json:"change_group,omitempty"`
+	RecordDeviceUses *DeviceUseList `protobuf:"bytes,161,opt,name=record_device_uses,json=recordDeviceUses,proto3" json:"record_device_uses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -2452,6 +2506,20 @@ func (x *Command) GetOriginalRevokerId() string {
 func (x *Command) GetCopiedGrants() []*RevokedGrant {
 	if x != nil {
 		return x.CopiedGrants
+	}
+	return nil
+}
+
+func (x *Command) GetChangeGroup() *GroupChange {
+	if x != nil {
+		return x.ChangeGroup
+	}
+	return nil
+}
+
+func (x *Command) GetRecordDeviceUses() *DeviceUseList {
+	if x != nil {
+		return x.RecordDeviceUses
 	}
 	return nil
 }
@@ -5042,7 +5110,7 @@ var File_internal_cluster_control_controlpb_control_proto protoreflect.FileDescr
 
 const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\xfa\a\n" +
+	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\x1a4internal/cluster/control/controlpb/user_groups.proto\"\xfa\a\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1d\n" +
@@ -5163,7 +5231,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\bdelta_id\x18\x01 \x01(\x06R\adeltaId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa9\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x97\x04\n" +
 	"\x04User\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x12\n" +
@@ -5180,10 +5248,14 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0fenabled_unix_ms\x18\t \x01(\x03R\renabledUnixMs\x12(\n" +
 	"\x10promoted_unix_ms\x18\n" +
 	" \x01(\x03R\x0epromotedUnixMs\x12$\n" +
-	"\x0elinked_unix_ms\x18\v \x01(\x03R\flinkedUnixMs\"@\n" +
+	"\x0elinked_unix_ms\x18\v \x01(\x03R\flinkedUnixMs\x12\x1c\n" +
+	"\tgroup_ids\x18\xa0\x01 \x03(\x06R\bgroupIds\x12,\n" +
+	"\x12group_join_unix_ms\x18\xa1\x01 \x03(\x03R\x0fgroupJoinUnixMs\x12 \n" +
+	"\vexternal_id\x18\xa2\x01 \x01(\tR\n" +
+	"externalId\"@\n" +
 	"\fOIDCIdentity\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\x8a\x02\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\xa9\x02\n" +
 	"\x06Device\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -5196,7 +5268,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"is_revoked\x18\x06 \x01(\bR\tisRevoked\x12&\n" +
 	"\x0fcreated_unix_ms\x18\a \x01(\x03R\rcreatedUnixMs\x12&\n" +
 	"\x0fexpires_unix_ms\x18\b \x01(\x03R\rexpiresUnixMs\x12\x1b\n" +
-	"\tis_backup\x18\t \x01(\bR\bisBackup\"\xf1\x01\n" +
+	"\tis_backup\x18\t \x01(\bR\bisBackup\x12\x1d\n" +
+	"\tnamespace\x18\xa0\x01 \x01(\x06R\tnamespace\"\xf1\x01\n" +
 	"\n" +
 	"Invitation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
@@ -5237,16 +5310,17 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"revoker_id\x18\x06 \x01(\tR\trevokerId\"I\n" +
 	"\x10RevokedGrantList\x125\n" +
-	"\x06grants\x18\x01 \x03(\v2\x1d.tessera.control.RevokedGrantR\x06grants\"k\n" +
+	"\x06grants\x18\x01 \x03(\v2\x1d.tessera.control.RevokedGrantR\x06grants\"\x9e\x01\n" +
 	"\rAccountChange\x12)\n" +
 	"\x04user\x18\x01 \x01(\v2\x15.tessera.control.UserR\x04user\x12/\n" +
-	"\x06device\x18\x02 \x01(\v2\x17.tessera.control.DeviceR\x06device\"\xc9\x01\n" +
+	"\x06device\x18\x02 \x01(\v2\x17.tessera.control.DeviceR\x06device\x121\n" +
+	"\x05group\x18\xa0\x01 \x01(\v2\x1a.tessera.control.UserGroupR\x05group\"\xc9\x01\n" +
 	"\fAccountDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
 	"\achanges\x18\x03 \x03(\v2\x1e.tessera.control.AccountChangeR\achanges\x12\x19\n" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12'\n" +
-	"\x0fdeleted_version\x18\x05 \x01(\x04R\x0edeletedVersion\"\xc9\x02\n" +
+	"\x0fdeleted_version\x18\x05 \x01(\x04R\x0edeletedVersion\"\x80\x03\n" +
 	"\n" +
 	"UserUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
@@ -5256,9 +5330,12 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x15unlinks_oidc_identity\x18\x04 \x01(\bR\x13unlinksOidcIdentity\x12&\n" +
 	"\x0fenabled_unix_ms\x18\x05 \x01(\x03R\renabledUnixMs\x12(\n" +
 	"\x10promoted_unix_ms\x18\x06 \x01(\x03R\x0epromotedUnixMs\x12&\n" +
-	"\x0fbase_changed_at\x18\a \x01(\x04R\rbaseChangedAtB\x13\n" +
+	"\x0fbase_changed_at\x18\a \x01(\x04R\rbaseChangedAt\x12%\n" +
+	"\vexternal_id\x18\xa0\x01 \x01(\tH\x02R\n" +
+	"externalId\x88\x01\x01B\x13\n" +
 	"\x11_is_administratorB\x0e\n" +
-	"\f_is_disabled\"\xc0\x01\n" +
+	"\f_is_disabledB\x0e\n" +
+	"\f_external_id\"\xc0\x01\n" +
 	"\n" +
 	"AuditEvent\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x17\n" +
@@ -5268,8 +5345,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\b \x01(\fR\x02id\"\xea\n" +
-	"\n" +
+	"\x02id\x18\b \x01(\fR\x02id\"\xfb\v\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x126\n" +
@@ -5300,7 +5376,9 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"update_job\x183 \x01(\v2\x14.tessera.control.JobR\tupdateJob\x12.\n" +
 	"\x13original_revoker_id\x184 \x01(\tR\x11originalRevokerId\x12B\n" +
-	"\rcopied_grants\x18F \x03(\v2\x1d.tessera.control.RevokedGrantR\fcopiedGrants\"\x82\x01\n" +
+	"\rcopied_grants\x18F \x03(\v2\x1d.tessera.control.RevokedGrantR\fcopiedGrants\x12@\n" +
+	"\fchange_group\x18\xa0\x01 \x01(\v2\x1c.tessera.control.GroupChangeR\vchangeGroup\x12M\n" +
+	"\x12record_device_uses\x18\xa1\x01 \x01(\v2\x1e.tessera.control.DeviceUseListR\x10recordDeviceUses\"\x82\x01\n" +
 	"\x14NamespaceReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x1b\n" +
@@ -5612,9 +5690,12 @@ var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	nil,                          // 57: tessera.control.NodeReports.ByNodeEntry
 	nil,                          // 58: tessera.control.SettingsUpdate.ValuesEntry
 	nil,                          // 59: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	(*Job)(nil),                  // 60: tessera.control.Job
-	(*GroupEpoch)(nil),           // 61: tessera.control.GroupEpoch
-	(*HistoryCounters)(nil),      // 62: tessera.control.HistoryCounters
+	(*UserGroup)(nil),            // 60: tessera.control.UserGroup
+	(*Job)(nil),                  // 61: tessera.control.Job
+	(*GroupChange)(nil),          // 62: tessera.control.GroupChange
+	(*DeviceUseList)(nil),        // 63: tessera.control.DeviceUseList
+	(*GroupEpoch)(nil),           // 64: tessera.control.GroupEpoch
+	(*HistoryCounters)(nil),      // 65: tessera.control.HistoryCounters
 }
 var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	5,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -5632,66 +5713,69 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	17, // 12: tessera.control.RevokedGrantList.grants:type_name -> tessera.control.RevokedGrant
 	11, // 13: tessera.control.AccountChange.user:type_name -> tessera.control.User
 	13, // 14: tessera.control.AccountChange.device:type_name -> tessera.control.Device
-	19, // 15: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
-	9,  // 16: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
-	11, // 17: tessera.control.Command.create_user:type_name -> tessera.control.User
-	21, // 18: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
-	13, // 19: tessera.control.Command.create_device:type_name -> tessera.control.Device
-	13, // 20: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
-	14, // 21: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
-	15, // 22: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
-	15, // 23: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
-	22, // 24: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
-	22, // 25: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
-	12, // 26: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
-	15, // 27: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
-	24, // 28: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
-	10, // 29: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
-	60, // 30: tessera.control.Command.start_job:type_name -> tessera.control.Job
-	60, // 31: tessera.control.Command.update_job:type_name -> tessera.control.Job
-	17, // 32: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
-	15, // 33: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
-	9,  // 34: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
-	20, // 35: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	33, // 36: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
-	56, // 37: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
-	32, // 38: tessera.control.NodeStats.shard_loads:type_name -> tessera.control.ShardLoad
-	37, // 39: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
-	7,  // 40: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	28, // 41: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	31, // 42: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	31, // 43: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	57, // 44: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	47, // 45: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	48, // 46: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	49, // 47: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	27, // 48: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	38, // 49: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	45, // 50: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
-	46, // 51: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
-	36, // 52: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
-	27, // 53: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	61, // 54: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
-	1,  // 55: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
-	1,  // 56: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
-	43, // 57: tessera.control.MapUpdate.group_move:type_name -> tessera.control.GroupMove
-	6,  // 58: tessera.control.MapUpdate.child_placement:type_name -> tessera.control.Group
-	62, // 59: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	22, // 60: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	6,  // 61: tessera.control.GroupMove.former:type_name -> tessera.control.Group
-	6,  // 62: tessera.control.GroupMove.next:type_name -> tessera.control.Group
-	22, // 63: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
-	4,  // 64: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	58, // 65: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	22, // 66: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	52, // 67: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	59, // 68: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	40, // 69: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	60, // 15: tessera.control.AccountChange.group:type_name -> tessera.control.UserGroup
+	19, // 16: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
+	9,  // 17: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
+	11, // 18: tessera.control.Command.create_user:type_name -> tessera.control.User
+	21, // 19: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
+	13, // 20: tessera.control.Command.create_device:type_name -> tessera.control.Device
+	13, // 21: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
+	14, // 22: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
+	15, // 23: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
+	15, // 24: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
+	22, // 25: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
+	22, // 26: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
+	12, // 27: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
+	15, // 28: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
+	24, // 29: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
+	10, // 30: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
+	61, // 31: tessera.control.Command.start_job:type_name -> tessera.control.Job
+	61, // 32: tessera.control.Command.update_job:type_name -> tessera.control.Job
+	17, // 33: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
+	62, // 34: tessera.control.Command.change_group:type_name -> tessera.control.GroupChange
+	63, // 35: tessera.control.Command.record_device_uses:type_name -> tessera.control.DeviceUseList
+	15, // 36: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
+	9,  // 37: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
+	20, // 38: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
+	33, // 39: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
+	56, // 40: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
+	32, // 41: tessera.control.NodeStats.shard_loads:type_name -> tessera.control.ShardLoad
+	37, // 42: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	7,  // 43: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
+	28, // 44: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	31, // 45: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	31, // 46: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	57, // 47: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	47, // 48: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	48, // 49: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	49, // 50: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	27, // 51: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	38, // 52: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	45, // 53: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
+	46, // 54: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
+	36, // 55: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
+	27, // 56: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
+	64, // 57: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	1,  // 58: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
+	1,  // 59: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
+	43, // 60: tessera.control.MapUpdate.group_move:type_name -> tessera.control.GroupMove
+	6,  // 61: tessera.control.MapUpdate.child_placement:type_name -> tessera.control.Group
+	65, // 62: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	22, // 63: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	6,  // 64: tessera.control.GroupMove.former:type_name -> tessera.control.Group
+	6,  // 65: tessera.control.GroupMove.next:type_name -> tessera.control.Group
+	22, // 66: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
+	4,  // 67: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	58, // 68: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	22, // 69: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	52, // 70: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	59, // 71: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	40, // 72: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -5701,6 +5785,7 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 	}
 	file_internal_cluster_control_controlpb_job_proto_init()
 	file_internal_cluster_control_controlpb_recovery_proto_init()
+	file_internal_cluster_control_controlpb_user_groups_proto_init()
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[21].OneofWrappers = []any{}
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[42].OneofWrappers = []any{

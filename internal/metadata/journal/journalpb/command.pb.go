@@ -122,6 +122,7 @@ type Command struct {
 	//	*Command_RaiseAccountVersion
 	//	*Command_ChargeUpload
 	//	*Command_Split
+	//	*Command_ExpireMember
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// If set, the command is refused unless the shard's state belongs to this history.
 	HistoryId string `protobuf:"bytes,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -130,6 +131,7 @@ type Command struct {
 	UploadLink *UploadLink `protobuf:"bytes,111,opt,name=upload_link,json=uploadLink,proto3" json:"upload_link,omitempty"` // Added in version 4.
 	// Added in version 4, for raise_fence, expire_pages, record_lost_blocks and raise_account_version.
 	Coverage      *Coverage `protobuf:"bytes,91,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Caller        *Caller   `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,15 @@ func (x *Command) GetSplit() *SplitCommand {
 	return nil
 }
 
+func (x *Command) GetExpireMember() string {
+	if x != nil {
+		if x, ok := x.Action.(*Command_ExpireMember); ok {
+			return x.ExpireMember
+		}
+	}
+	return ""
+}
+
 func (x *Command) GetHistoryId() string {
 	if x != nil {
 		return x.HistoryId
@@ -408,6 +419,13 @@ func (x *Command) GetUploadLink() *UploadLink {
 func (x *Command) GetCoverage() *Coverage {
 	if x != nil {
 		return x.Coverage
+	}
+	return nil
+}
+
+func (x *Command) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
 	}
 	return nil
 }
@@ -492,6 +510,10 @@ type Command_Split struct {
 	Split *SplitCommand `protobuf:"bytes,90,opt,name=split,proto3,oneof"` // Added in version 4.
 }
 
+type Command_ExpireMember struct {
+	ExpireMember string `protobuf:"bytes,161,opt,name=expire_member,json=expireMember,proto3,oneof"` // Added in version 4. It removes this member if the membership has expired.
+}
+
 func (*Command_Commit) isCommand_Action() {}
 
 func (*Command_StagePage) isCommand_Action() {}
@@ -529,6 +551,8 @@ func (*Command_RaiseAccountVersion) isCommand_Action() {}
 func (*Command_ChargeUpload) isCommand_Action() {}
 
 func (*Command_Split) isCommand_Action() {}
+
+func (*Command_ExpireMember) isCommand_Action() {}
 
 // Chunking is the compact form of block.Chunking.
 type Chunking struct {
@@ -1090,8 +1114,11 @@ type SetMember struct {
 	ReportsRemovedJoin  bool                   `protobuf:"varint,6,opt,name=reports_removed_join,json=reportsRemovedJoin,proto3" json:"reports_removed_join,omitempty"`    // Added in version 3.
 	IsRepeated          bool                   `protobuf:"varint,7,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`                              // Added in version 3. A gateway repeats a revocation of an earlier history.
 	BaseRoleVersion     *uint64                `protobuf:"varint,8,opt,name=base_role_version,json=baseRoleVersion,proto3,oneof" json:"base_role_version,omitempty"`       // Added in version 4. If set, it must be the user's RoleVersions.version.
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Added in version 4. If set, it replaces the expiry time of the membership. 0 means none.
+	ExpiryUnixNano *int64 `protobuf:"fixed64,160,opt,name=expiry_unix_nano,json=expiryUnixNano,proto3,oneof" json:"expiry_unix_nano,omitempty"`
+	GroupName      string `protobuf:"bytes,161,opt,name=group_name,json=groupName,proto3" json:"group_name,omitempty"` // Added in version 4. For the audit log, if user is the principal of a group.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetMember) Reset() {
@@ -1178,6 +1205,20 @@ func (x *SetMember) GetBaseRoleVersion() uint64 {
 		return *x.BaseRoleVersion
 	}
 	return 0
+}
+
+func (x *SetMember) GetExpiryUnixNano() int64 {
+	if x != nil && x.ExpiryUnixNano != nil {
+		return *x.ExpiryUnixNano
+	}
+	return 0
+}
+
+func (x *SetMember) GetGroupName() string {
+	if x != nil {
+		return x.GroupName
+	}
+	return ""
 }
 
 type AcquireLock struct {
@@ -1670,17 +1711,18 @@ type Result struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Seq     uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	// One element for each operation.
-	FileIds       []uint64     `protobuf:"varint,3,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
-	Revisions     []uint64     `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
-	Lock          *Lock        `protobuf:"bytes,5,opt,name=lock,proto3" json:"lock,omitempty"`
-	PreviousName  string       `protobuf:"bytes,130,opt,name=previous_name,json=previousName,proto3" json:"previous_name,omitempty"` // Of the namespace, before an UpdateNamespace.
-	HasMore       bool         `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`                 // ExpirePages reached its limit.
-	Role          string       `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                                       // The member's role after a SetMember with keeps_existing_role.
-	Path          string       `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                                       // The last path of a file that was purged by its ID.
-	RemovedJoin   *Join        `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"`      // The membership that a SetMember with reports_removed_join has ended, before version 4.
-	SplitStatus   *SplitStatus `protobuf:"bytes,90,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileIds        []uint64     `protobuf:"varint,3,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	Revisions      []uint64     `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
+	Lock           *Lock        `protobuf:"bytes,5,opt,name=lock,proto3" json:"lock,omitempty"`
+	PreviousName   string       `protobuf:"bytes,130,opt,name=previous_name,json=previousName,proto3" json:"previous_name,omitempty"` // Of the namespace, before an UpdateNamespace.
+	HasMore        bool         `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`                 // ExpirePages reached its limit.
+	Role           string       `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                                       // The member's role after a SetMember with keeps_existing_role.
+	Path           string       `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                                       // The last path of a file that was purged by its ID.
+	RemovedJoin    *Join        `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"`      // The membership that a SetMember with reports_removed_join has ended, before version 4.
+	SplitStatus    *SplitStatus `protobuf:"bytes,90,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
+	ExpiryUnixNano int64        `protobuf:"fixed64,160,opt,name=expiry_unix_nano,json=expiryUnixNano,proto3" json:"expiry_unix_nano,omitempty"` // Of the membership after a SetMember.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1788,6 +1830,13 @@ func (x *Result) GetSplitStatus() *SplitStatus {
 		return x.SplitStatus
 	}
 	return nil
+}
+
+func (x *Result) GetExpiryUnixNano() int64 {
+	if x != nil {
+		return x.ExpiryUnixNano
+	}
+	return 0
 }
 
 // Refusal is the compact form of api.Problem.
@@ -1972,12 +2021,12 @@ var File_internal_metadata_journal_journalpb_command_proto protoreflect.FileDesc
 
 const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\n" +
-	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a5internal/metadata/journal/journalpb/upload_link.proto\"\x97\x01\n" +
+	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a5internal/metadata/journal/journalpb/upload_link.proto\"\x97\x01\n" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
-	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xd3\r\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xb0\x0e\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -2010,13 +2059,15 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x10purge_superseded\x18\x85\x01 \x01(\v2#.tessera.journal.v1.PurgeSupersededH\x00R\x0fpurgeSuperseded\x124\n" +
 	"\x15raise_account_version\x18F \x01(\x04H\x00R\x13raiseAccountVersion\x12G\n" +
 	"\rcharge_upload\x18n \x01(\v2 .tessera.journal.v1.ChargeUploadH\x00R\fchargeUpload\x128\n" +
-	"\x05split\x18Z \x01(\v2 .tessera.journal.v1.SplitCommandH\x00R\x05split\x12\x1d\n" +
+	"\x05split\x18Z \x01(\v2 .tessera.journal.v1.SplitCommandH\x00R\x05split\x12&\n" +
+	"\rexpire_member\x18\xa1\x01 \x01(\tH\x00R\fexpireMember\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x10 \x01(\tR\thistoryId\x128\n" +
 	"\bchunking\x18\x13 \x01(\v2\x1c.tessera.journal.v1.ChunkingR\bchunking\x12?\n" +
 	"\vupload_link\x18o \x01(\v2\x1e.tessera.journal.v1.UploadLinkR\n" +
 	"uploadLink\x128\n" +
-	"\bcoverage\x18[ \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverageB\b\n" +
+	"\bcoverage\x18[ \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\x123\n" +
+	"\x06caller\x18\xa0\x01 \x01(\v2\x1a.tessera.journal.v1.CallerR\x06callerB\b\n" +
 	"\x06action\"W\n" +
 	"\bChunking\x12\x1d\n" +
 	"\n" +
@@ -2070,7 +2121,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\x12\"\n" +
 	"\fis_announced\x18\xc8\x01 \x01(\bR\visAnnounced\"%\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xed\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd2\x03\n" +
 	"\tSetMember\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12.\n" +
@@ -2080,9 +2131,13 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x14reports_removed_join\x18\x06 \x01(\bR\x12reportsRemovedJoin\x12\x1f\n" +
 	"\vis_repeated\x18\a \x01(\bR\n" +
 	"isRepeated\x12/\n" +
-	"\x11base_role_version\x18\b \x01(\x04H\x01R\x0fbaseRoleVersion\x88\x01\x01B\x10\n" +
+	"\x11base_role_version\x18\b \x01(\x04H\x01R\x0fbaseRoleVersion\x88\x01\x01\x12.\n" +
+	"\x10expiry_unix_nano\x18\xa0\x01 \x01(\x10H\x02R\x0eexpiryUnixNano\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"group_name\x18\xa1\x01 \x01(\tR\tgroupNameB\x10\n" +
 	"\x0e_expected_roleB\x14\n" +
-	"\x12_base_role_version\":\n" +
+	"\x12_base_role_versionB\x13\n" +
+	"\x11_expiry_unix_nano\":\n" +
 	"\vAcquireLock\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\"t\n" +
@@ -2114,7 +2169,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\x12>\n" +
 	"\n" +
 	"revocation\x18\x05 \x01(\v2\x1e.tessera.journal.v1.RevocationR\n" +
-	"revocation\"\xa2\x03\n" +
+	"revocation\"\xcd\x03\n" +
 	"\x06Result\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x19\n" +
@@ -2126,7 +2181,8 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x04role\x18\a \x01(\tR\x04role\x12\x12\n" +
 	"\x04path\x18\b \x01(\tR\x04path\x12;\n" +
 	"\fremoved_join\x18\t \x01(\v2\x18.tessera.journal.v1.JoinR\vremovedJoin\x12B\n" +
-	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\"\xd9\x03\n" +
+	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\x12)\n" +
+	"\x10expiry_unix_nano\x18\xa0\x01 \x01(\x10R\x0eexpiryUnixNano\"\xd9\x03\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12.\n" +
@@ -2189,12 +2245,13 @@ var file_internal_metadata_journal_journalpb_command_proto_goTypes = []any{
 	(*SplitCommand)(nil),       // 27: tessera.journal.v1.SplitCommand
 	(*UploadLink)(nil),         // 28: tessera.journal.v1.UploadLink
 	(*Coverage)(nil),           // 29: tessera.journal.v1.Coverage
-	(*Attributes)(nil),         // 30: tessera.journal.v1.Attributes
-	(*Lock)(nil),               // 31: tessera.journal.v1.Lock
-	(*Revocation)(nil),         // 32: tessera.journal.v1.Revocation
-	(*Join)(nil),               // 33: tessera.journal.v1.Join
-	(*SplitStatus)(nil),        // 34: tessera.journal.v1.SplitStatus
-	(*ChildRecord)(nil),        // 35: tessera.journal.v1.ChildRecord
+	(*Caller)(nil),             // 30: tessera.journal.v1.Caller
+	(*Attributes)(nil),         // 31: tessera.journal.v1.Attributes
+	(*Lock)(nil),               // 32: tessera.journal.v1.Lock
+	(*Revocation)(nil),         // 33: tessera.journal.v1.Revocation
+	(*Join)(nil),               // 34: tessera.journal.v1.Join
+	(*SplitStatus)(nil),        // 35: tessera.journal.v1.SplitStatus
+	(*ChildRecord)(nil),        // 36: tessera.journal.v1.ChildRecord
 }
 var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	4,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -2218,29 +2275,30 @@ var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	2,  // 18: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
 	28, // 19: tessera.journal.v1.Command.upload_link:type_name -> tessera.journal.v1.UploadLink
 	29, // 20: tessera.journal.v1.Command.coverage:type_name -> tessera.journal.v1.Coverage
-	6,  // 21: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
-	3,  // 22: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
-	5,  // 23: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
-	30, // 24: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
-	3,  // 25: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
-	31, // 26: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
-	1,  // 27: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
-	19, // 28: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
-	32, // 29: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
-	20, // 30: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	31, // 31: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	33, // 32: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
-	34, // 33: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
-	31, // 34: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	2,  // 35: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
-	35, // 36: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
-	19, // 37: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	2,  // 38: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	30, // 21: tessera.journal.v1.Command.caller:type_name -> tessera.journal.v1.Caller
+	6,  // 22: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
+	3,  // 23: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
+	5,  // 24: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
+	31, // 25: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
+	3,  // 26: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
+	32, // 27: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
+	1,  // 28: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
+	19, // 29: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
+	33, // 30: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
+	20, // 31: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	32, // 32: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	34, // 33: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
+	35, // 34: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
+	32, // 35: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	2,  // 36: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
+	36, // 37: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
+	19, // 38: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	2,  // 39: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_command_proto_init() }
@@ -2249,6 +2307,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		return
 	}
 	file_internal_metadata_journal_journalpb_administration_proto_init()
+	file_internal_metadata_journal_journalpb_caller_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()
 	file_internal_metadata_journal_journalpb_upload_link_proto_init()
@@ -2272,6 +2331,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		(*Command_RaiseAccountVersion)(nil),
 		(*Command_ChargeUpload)(nil),
 		(*Command_Split)(nil),
+		(*Command_ExpireMember)(nil),
 	}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[20].OneofWrappers = []any{}

@@ -194,9 +194,11 @@ type Query struct {
 	ListsRestorable bool               `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"`  // For LIST_DELETED.
 	FurtherUsers    []string           `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`            // For LIST_NAMESPACES, from version 4. Their memberships name their user.
 	// For LIST_NAMESPACES, LIST_REFERENCES, FIND_REVISIONS, FILTER_REFERENCED_BLOCKS and LIST_LOST_BLOCKS.
-	Coverage      *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Coverage        *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Caller          *Caller   `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
+	ArrivalUnixNano int64     `protobuf:"fixed64,161,opt,name=arrival_unix_nano,json=arrivalUnixNano,proto3" json:"arrival_unix_nano,omitempty"` // The replica sets it to the cluster's time, by which memberships expire.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -432,6 +434,20 @@ func (x *Query) GetCoverage() *Coverage {
 	return nil
 }
 
+func (x *Query) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *Query) GetArrivalUnixNano() int64 {
+	if x != nil {
+		return x.ArrivalUnixNano
+	}
+	return 0
+}
+
 // Answer is the result of a Query.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -469,6 +485,7 @@ type Answer struct {
 	RoleVersions         *RoleVersions     `protobuf:"bytes,60,opt,name=role_versions,json=roleVersions,proto3" json:"role_versions,omitempty"`
 	ReplayCommand        *Command          `protobuf:"bytes,61,opt,name=replay_command,json=replayCommand,proto3" json:"replay_command,omitempty"` // For PLAN_REPLAY. Absent if the revocation is in effect.
 	SplitStatus          *SplitStatus      `protobuf:"bytes,90,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
+	GroupMemberships     []*Membership     `protobuf:"bytes,160,rep,name=group_memberships,json=groupMemberships,proto3" json:"group_memberships,omitempty"` // For LIST_MEMBERS. Each user is the principal of a group.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -727,6 +744,13 @@ func (x *Answer) GetSplitStatus() *SplitStatus {
 	return nil
 }
 
+func (x *Answer) GetGroupMemberships() []*Membership {
+	if x != nil {
+		return x.GroupMemberships
+	}
+	return nil
+}
+
 // Fork is the compact form of api.Fork.
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -852,6 +876,7 @@ type Membership struct {
 	User           string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	Role           string                 `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
 	Join           *Join                  `protobuf:"bytes,6,opt,name=join,proto3" json:"join,omitempty"` // For LIST_NAMESPACES.
+	ExpiryUnixNano int64                  `protobuf:"fixed64,160,opt,name=expiry_unix_nano,json=expiryUnixNano,proto3" json:"expiry_unix_nano,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -940,6 +965,13 @@ func (x *Membership) GetJoin() *Join {
 		return x.Join
 	}
 	return nil
+}
+
+func (x *Membership) GetExpiryUnixNano() int64 {
+	if x != nil {
+		return x.ExpiryUnixNano
+	}
+	return 0
 }
 
 // Content is a block list, given either whole or by its pages.
@@ -1161,7 +1193,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xa8\r\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x8a\x0e\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1197,7 +1229,9 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"revocation\x12)\n" +
 	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\x12#\n" +
 	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\x128\n" +
-	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\"\x8f\x05\n" +
+	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\x123\n" +
+	"\x06caller\x18\xa0\x01 \x01(\v2\x1a.tessera.journal.v1.CallerR\x06caller\x12+\n" +
+	"\x11arrival_unix_nano\x18\xa1\x01 \x01(\x10R\x0farrivalUnixNano\"\x8f\x05\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1233,7 +1267,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
 	"\vPLAN_REPLAY\x10<\x12\x14\n" +
 	"\x10GET_SPLIT_STATUS\x10Z\x12\x12\n" +
-	"\x0eFIND_NAMESPACE\x10[\"\xeb\f\n" +
+	"\x0eFIND_NAMESPACE\x10[\"\xb9\r\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1270,7 +1304,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x12further_user_count\x18P \x01(\rR\x10furtherUserCount\x12E\n" +
 	"\rrole_versions\x18< \x01(\v2 .tessera.journal.v1.RoleVersionsR\froleVersions\x12B\n" +
 	"\x0ereplay_command\x18= \x01(\v2\x1b.tessera.journal.v1.CommandR\rreplayCommand\x12B\n" +
-	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\"7\n" +
+	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\x12L\n" +
+	"\x11group_memberships\x18\xa0\x01 \x03(\v2\x1e.tessera.journal.v1.MembershipR\x10groupMemberships\"7\n" +
 	"\x04Fork\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x10\n" +
@@ -1278,7 +1313,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0eUndeletionStep\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12;\n" +
-	"\toperation\x18\x03 \x01(\v2\x1d.tessera.journal.v1.OperationR\toperation\"\x86\x02\n" +
+	"\toperation\x18\x03 \x01(\v2\x1d.tessera.journal.v1.OperationR\toperation\"\xb1\x02\n" +
 	"\n" +
 	"Membership\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +
@@ -1289,7 +1324,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x12\n" +
 	"\x04role\x18\x05 \x01(\tR\x04role\x12,\n" +
-	"\x04join\x18\x06 \x01(\v2\x18.tessera.journal.v1.JoinR\x04join\"x\n" +
+	"\x04join\x18\x06 \x01(\v2\x18.tessera.journal.v1.JoinR\x04join\x12)\n" +
+	"\x10expiry_unix_nano\x18\xa0\x01 \x01(\x10R\x0eexpiryUnixNano\"x\n" +
 	"\aContent\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x01 \x01(\fR\tcontentId\x12\x16\n" +
@@ -1336,17 +1372,18 @@ var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
 	(*BlockScanPosition)(nil), // 10: tessera.journal.v1.BlockScanPosition
 	(*Revocation)(nil),        // 11: tessera.journal.v1.Revocation
 	(*Coverage)(nil),          // 12: tessera.journal.v1.Coverage
-	(*Refusal)(nil),           // 13: tessera.journal.v1.Refusal
-	(*Lock)(nil),              // 14: tessera.journal.v1.Lock
-	(*Result)(nil),            // 15: tessera.journal.v1.Result
-	(*NamespaceSummary)(nil),  // 16: tessera.journal.v1.NamespaceSummary
-	(*BlockScan)(nil),         // 17: tessera.journal.v1.BlockScan
-	(*AuditRecord)(nil),       // 18: tessera.journal.v1.AuditRecord
-	(*RoleVersions)(nil),      // 19: tessera.journal.v1.RoleVersions
-	(*SplitStatus)(nil),       // 20: tessera.journal.v1.SplitStatus
-	(*Operation)(nil),         // 21: tessera.journal.v1.Operation
-	(*Join)(nil),              // 22: tessera.journal.v1.Join
-	(*PagedContent)(nil),      // 23: tessera.journal.v1.PagedContent
+	(*Caller)(nil),            // 13: tessera.journal.v1.Caller
+	(*Refusal)(nil),           // 14: tessera.journal.v1.Refusal
+	(*Lock)(nil),              // 15: tessera.journal.v1.Lock
+	(*Result)(nil),            // 16: tessera.journal.v1.Result
+	(*NamespaceSummary)(nil),  // 17: tessera.journal.v1.NamespaceSummary
+	(*BlockScan)(nil),         // 18: tessera.journal.v1.BlockScan
+	(*AuditRecord)(nil),       // 19: tessera.journal.v1.AuditRecord
+	(*RoleVersions)(nil),      // 20: tessera.journal.v1.RoleVersions
+	(*SplitStatus)(nil),       // 21: tessera.journal.v1.SplitStatus
+	(*Operation)(nil),         // 22: tessera.journal.v1.Operation
+	(*Join)(nil),              // 23: tessera.journal.v1.Join
+	(*PagedContent)(nil),      // 24: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
@@ -1354,31 +1391,33 @@ var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	10, // 2: tessera.journal.v1.Query.scan_position:type_name -> tessera.journal.v1.BlockScanPosition
 	11, // 3: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
 	12, // 4: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
-	13, // 5: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	5,  // 6: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	6,  // 7: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	14, // 8: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	15, // 9: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	7,  // 10: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	16, // 11: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
-	17, // 12: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
-	18, // 13: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	6,  // 14: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	8,  // 15: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	8,  // 16: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	4,  // 17: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
-	3,  // 18: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
-	19, // 19: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
-	9,  // 20: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
-	20, // 21: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
-	21, // 22: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
-	22, // 23: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	23, // 24: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 5: tessera.journal.v1.Query.caller:type_name -> tessera.journal.v1.Caller
+	14, // 6: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	5,  // 7: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	6,  // 8: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	15, // 9: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	16, // 10: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	7,  // 11: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	17, // 12: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
+	18, // 13: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
+	19, // 14: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	6,  // 15: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	8,  // 16: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	8,  // 17: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	4,  // 18: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	3,  // 19: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
+	20, // 20: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
+	9,  // 21: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
+	21, // 22: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
+	5,  // 23: tessera.journal.v1.Answer.group_memberships:type_name -> tessera.journal.v1.Membership
+	22, // 24: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	23, // 25: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	24, // 26: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }
@@ -1387,6 +1426,7 @@ func file_internal_metadata_journal_journalpb_query_proto_init() {
 		return
 	}
 	file_internal_metadata_journal_journalpb_administration_proto_init()
+	file_internal_metadata_journal_journalpb_caller_proto_init()
 	file_internal_metadata_journal_journalpb_command_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()

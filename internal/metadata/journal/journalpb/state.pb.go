@@ -461,6 +461,7 @@ type RoleVersions struct {
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The version at which the user last gained write access.
 	WriteVersion  uint64 `protobuf:"varint,2,opt,name=write_version,json=writeVersion,proto3" json:"write_version,omitempty"`
+	WriteUnixNano int64  `protobuf:"fixed64,160,opt,name=write_unix_nano,json=writeUnixNano,proto3" json:"write_unix_nano,omitempty"` // The time of write_version.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +510,13 @@ func (x *RoleVersions) GetWriteVersion() uint64 {
 	return 0
 }
 
+func (x *RoleVersions) GetWriteUnixNano() int64 {
+	if x != nil {
+		return x.WriteUnixNano
+	}
+	return 0
+}
+
 // Revocation is a removal, a lowered role or a purge, in a form that another history can repeat.
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -523,6 +531,8 @@ type Revocation struct {
 	RevisionUnixNano int64  `protobuf:"fixed64,7,opt,name=revision_unix_nano,json=revisionUnixNano,proto3" json:"revision_unix_nano,omitempty"`
 	// A PurgeSuperseded has the result of packVersions, and its before_unix_nano in revision_unix_nano.
 	PurgedVersions []byte `protobuf:"bytes,130,opt,name=purged_versions,json=purgedVersions,proto3" json:"purged_versions,omitempty"`
+	// If it is not 0, the membership also expires no later than this time below role_version.
+	ExpiryUnixNano int64 `protobuf:"fixed64,160,opt,name=expiry_unix_nano,json=expiryUnixNano,proto3" json:"expiry_unix_nano,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -611,6 +621,13 @@ func (x *Revocation) GetPurgedVersions() []byte {
 		return x.PurgedVersions
 	}
 	return nil
+}
+
+func (x *Revocation) GetExpiryUnixNano() int64 {
+	if x != nil {
+		return x.ExpiryUnixNano
+	}
+	return 0
 }
 
 // Attributes is the compact form of api.Attributes.
@@ -1327,10 +1344,11 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\x0etime_unix_nano\x18\x01 \x01(\x10R\ftimeUnixNano\x12\x1d\n" +
 	"\n" +
 	"is_creator\x18\x02 \x01(\bR\tisCreator\x123\n" +
-	"\x16first_commit_unix_nano\x18\x03 \x01(\x10R\x13firstCommitUnixNano\"M\n" +
+	"\x16first_commit_unix_nano\x18\x03 \x01(\x10R\x13firstCommitUnixNano\"v\n" +
 	"\fRoleVersions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
-	"\rwrite_version\x18\x02 \x01(\x04R\fwriteVersion\"\x8a\x02\n" +
+	"\rwrite_version\x18\x02 \x01(\x04R\fwriteVersion\x12'\n" +
+	"\x0fwrite_unix_nano\x18\xa0\x01 \x01(\x10R\rwriteUnixNano\"\xb5\x02\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12$\n" +
@@ -1340,7 +1358,8 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\afile_id\x18\x05 \x01(\x04R\x06fileId\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12,\n" +
 	"\x12revision_unix_nano\x18\a \x01(\x10R\x10revisionUnixNano\x12(\n" +
-	"\x0fpurged_versions\x18\x82\x01 \x01(\fR\x0epurgedVersions\"\x8f\x01\n" +
+	"\x0fpurged_versions\x18\x82\x01 \x01(\fR\x0epurgedVersions\x12)\n" +
+	"\x10expiry_unix_nano\x18\xa0\x01 \x01(\x10R\x0eexpiryUnixNano\"\x8f\x01\n" +
 	"\n" +
 	"Attributes\x12#\n" +
 	"\rmtime_seconds\x18\x01 \x01(\x03R\fmtimeSeconds\x12\x1f\n" +

@@ -419,6 +419,14 @@ func (m *RoleVersions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteUnixNano != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriteUnixNano))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.WriteVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteVersion))
 		i--
@@ -461,6 +469,14 @@ func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryUnixNano != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiryUnixNano))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x81
 	}
 	if len(m.PurgedVersions) > 0 {
 		i -= len(m.PurgedVersions)
@@ -1267,6 +1283,9 @@ func (m *RoleVersions) SizeVT() (n int) {
 	if m.WriteVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteVersion))
 	}
+	if m.WriteUnixNano != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1303,6 +1322,9 @@ func (m *Revocation) SizeVT() (n int) {
 	l = len(m.PurgedVersions)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiryUnixNano != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2548,6 +2570,16 @@ func (m *RoleVersions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteUnixNano", wireType)
+			}
+			m.WriteUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2774,6 +2806,16 @@ func (m *Revocation) UnmarshalVT(dAtA []byte) error {
 				m.PurgedVersions = []byte{}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryUnixNano", wireType)
+			}
+			m.ExpiryUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiryUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5298,6 +5340,16 @@ func (m *RoleVersions) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteUnixNano", wireType)
+			}
+			m.WriteUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5529,6 +5581,16 @@ func (m *Revocation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PurgedVersions = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 160:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryUnixNano", wireType)
+			}
+			m.ExpiryUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiryUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+const setGroupMemberPattern = "PUT " + namespacePath + "/groups/{group}"
+
+func init() {
+	registerEndpoint(endpoint{pattern: setGroupMemberPattern, handle: bindGroupHandler(namespaceEndpoints.setGroupMember)})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/groups/{group}", handle: bindGroupHandler(namespaceEndpoints.removeGroupMember)})
+}
+
+// nameGroupMembers returns those of members whose groups exist, with their names and in the order of those.
+func (h namespaceEndpoints) nameGroupMembers(ctx context.Context, members []api.GroupMember) (named []api.GroupMember, err error) {
+	for _, member := range members {
+		group, err := h.accounts.GetGroup(ctx, member.ID)
+		if api.GetCode(err) == api.CodeNotFound {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		member.Name = group.Name
+		named = append(named, member)
+	}
+	slices.SortFunc(named, func(x, y api.GroupMember) int { return cmp.Compare(x.Name, y.Name) })
+	return named, nil
+}
+
+func (h namespaceEndpoints) setGroupMember(ctx context.Context, call *call, id api.GroupID) error {
+	var request api.SetMemberRequest
+	if err := call.readJSON(&request); err != nil {
+		return err
+	}
+	if request.User != "" {
+		return api.NewProblem(api.CodeInvalidRequest, "field user is %.300q, but the path names a group", request.User)
+	}
+	group, err := h.accounts.GetGroup(ctx, id)
+	if err != nil {
+		return err
+	}
+	change := shard.MemberChange{Principal: shard.FormatGroupPrincipal(id), GroupName: group.Name, Request: request, Now: h.control.Clock.Now()}
+	member, err := h.shards.ChangeMember(ctx, call.scope, change)
+	if err != nil {
+		return err
+	}
+	h.files.ForgetEditors(call.scope.Namespace)
+	if err := h.flushAuditOutbox(ctx, call); err != nil {
+		return err
+	}
+	return call.writeJSON(http.StatusOK, api.GroupMember{ID: id, Name: group.Name, Role: member.Role, ExpiresAt: member.ExpiresAt})
+}
+
+func (h namespaceEndpoints) removeGroupMember(ctx context.Context, call *call, id api.GroupID) error {
+	// Removing a mistyped ID would succeed, and leave the group's access.
+	group, err := h.accounts.GetGroup(ctx, id)
+	if err != nil {
+		return err
+	}
+	if err := h.shards.RemoveGroupMember(ctx, call.scope, id, group.Name); err != nil {
+		return err
+	}
+	h.files.ForgetEditors(call.scope.Namespace)
+	if err := h.flushAuditOutbox(ctx, call); err != nil {
+		return err
+	}
+	return call.writeNoContent()
+}
