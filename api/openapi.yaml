@@ -203,7 +203,7 @@ paths:
       summary: Remove a member
       description: >-
         Owners remove anyone but the last owner, and other members remove themselves. The member's watch streams
-        end.
+        end. Access through a group remains.
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
       responses:
@@ -213,6 +213,46 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/groups/{group}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/group_id"
+    put:
+      operationId: setGroupMember
+      tags: [Namespaces]
+      summary: Add a group as a member, or change its role or expiry
+      description: "Owners only. A user has the highest of their own role and those of their groups."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/SetMemberRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/GroupMember"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: removeGroupMember
+      tags: [Namespaces]
+      summary: End the membership of a group
+      description: "Owners only."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/files/{path}:
     parameters:
@@ -1255,6 +1295,164 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/groups:
+    get:
+      operationId: listGroups
+      tags: [Accounts]
+      summary: List groups by name
+      description: "For every user."
+      parameters:
+        - {name: name, in: query, description: "Only the group with this name, in any case.", schema: {type: string}}
+        - {name: query, in: query, description: "Only names that contain this text, in any case.", schema: {type: string}}
+        - {name: member, in: query, description: Only the groups of this user., schema: {type: string}}
+        - $ref: "#/components/parameters/after_name"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/GroupList"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: createGroup
+      tags: [Accounts]
+      summary: Create an empty group
+      description: "Administrators only. Needs cluster version 4."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/GroupRequest"}}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UserGroup"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/groups/{group}:
+    parameters:
+      - $ref: "#/components/parameters/group_id"
+    get:
+      operationId: getGroup
+      tags: [Accounts]
+      summary: Describe a group
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UserGroup"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+    patch:
+      operationId: renameGroup
+      tags: [Accounts]
+      summary: Rename a group
+      description: "Administrators only."
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/GroupRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UserGroup"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: deleteGroup
+      tags: [Accounts]
+      summary: Delete a group
+      description: "Administrators only. All access through it ends within 5 seconds. After 503, repeat the request."
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/groups/{group}/members:
+    parameters:
+      - $ref: "#/components/parameters/group_id"
+    get:
+      operationId: listGroupUsers
+      tags: [Accounts]
+      summary: List the users of a group by name
+      description: "For every user."
+      parameters:
+        - {name: query, in: query, description: "Only names that contain this text, in any case.", schema: {type: string}}
+        - $ref: "#/components/parameters/after_name"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/GroupUserList"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: addGroupUsers
+      tags: [Accounts]
+      summary: Add users to a group
+      description: "Administrators only. Members stay as they are. An unknown user gives 404 and changes nothing. After 503, some may have been added."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/GroupUsersRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UserGroup"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/groups/{group}/members/remove:
+    parameters:
+      - $ref: "#/components/parameters/group_id"
+    post:
+      operationId: removeGroupUsers
+      tags: [Accounts]
+      summary: Remove users from a group
+      description: "Administrators only. Their access through it ends within 5 seconds. An unknown user gives 404 and changes nothing. After 503, repeat the request."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/GroupUsersRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UserGroup"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/users/{user}/invitations:
     parameters:
       - $ref: "#/components/parameters/user"
@@ -2078,6 +2276,7 @@ components:
       description: The file's own revision in double quotes.
       schema: {type: string}
   parameters:
+    group_id: {name: group, in: path, required: true, schema: {$ref: "#/components/schemas/GroupID"}}
     link: {name: link, in: path, required: true, description: The ID of a share link., schema: {type: string}}
     token: {name: token, in: path, required: true, description: The token of a share link., schema: {type: string}}
     preview:
@@ -2290,6 +2489,7 @@ components:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
   schemas:
     NamespaceID: {type: string, pattern: "^[0-9a-f]{16}$"}
+    GroupID: {type: string, pattern: "^[0-9a-f]{16}$"}
     FileID: {type: string, pattern: "^[0-9]+$", description: Stable across moves and revisions. The root directory is 1.}
     Hash: {type: string, pattern: "^[0-9a-f]{64}$", description: SHA-256.}
     Seq: {type: integer, format: int64, minimum: 0, description: A position in a journal. A revision is the seq of a commit.}
@@ -3297,6 +3497,9 @@ components:
         device_name: {type: string}
         administrator: {type: boolean}
         home_namespace: {$ref: "#/components/schemas/NamespaceID"}
+        device_namespace:
+          description: Present if the device can use only that namespace.
+          allOf: [{$ref: "#/components/schemas/NamespaceID"}]
         chunking: {$ref: "#/components/schemas/Chunking"}
         gateways:
           description: The URLs of the cluster's gateways, in order.
@@ -3423,6 +3626,12 @@ components:
           type: string
           enum: [owner, editor, viewer, none]
           description: "Requires `role`. The reply is 409 unless this is the user's current role; `none` means no member."
+        lifetime_s:
+          type: integer
+          format: int64
+          minimum: 0
+          maximum: 315360000
+          description: "The membership ends after this many seconds. 0 removes an expiry, and without the field it is kept. An owner's cannot expire."
     Member:
       description: "One user's role in a namespace. Changing it takes no `seq`."
       type: object
@@ -3430,12 +3639,54 @@ components:
       properties:
         user: {type: string}
         role: {$ref: "#/components/schemas/Role"}
+        expires_at: {type: string, format: date-time, description: Present if the membership expires.}
+    GroupMember:
+      description: The role that every user of a group has in a namespace.
+      type: object
+      required: [id, name, role]
+      properties:
+        id: {$ref: "#/components/schemas/GroupID"}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        expires_at: {type: string, format: date-time, description: Present if the membership expires.}
+    UserGroup:
+      description: A set of users that can be a member of namespaces.
+      type: object
+      required: [id, name, member_count, created_at]
+      properties:
+        id: {$ref: "#/components/schemas/GroupID"}
+        name: {type: string}
+        member_count: {type: integer}
+        created_at: {type: string, format: date-time}
+    GroupList:
+      type: object
+      required: [groups, has_more]
+      properties:
+        groups: {type: array, items: {$ref: "#/components/schemas/UserGroup"}}
+        has_more: {type: boolean}
+    GroupRequest:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+    GroupUsersRequest:
+      type: object
+      required: [users]
+      properties:
+        users: {type: array, minItems: 1, items: {type: string}}
+    GroupUserList:
+      type: object
+      required: [users, has_more]
+      properties:
+        users: {type: array, items: {type: string}}
+        has_more: {type: boolean}
     MemberList:
       description: "Holds every member of a namespace, ordered by user."
       type: object
       required: [members]
       properties:
         members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        groups: {type: array, description: "Ordered by name. `members` does not repeat their users.", items: {$ref: "#/components/schemas/GroupMember"}}
     Problem:
       description: "The body of every error response (RFC 9457), and the error type of the SDK."
       type: object
@@ -3507,6 +3758,9 @@ components:
       properties:
         name: {type: string}
         backup: {type: boolean, description: Restricts the device of an administrator to the endpoints under /v1/cluster/backup. Needs cluster version 4.}
+        namespace:
+          description: Restricts the device to the files of one namespace, of which the user is a member. Needs cluster version 4.
+          allOf: [{$ref: "#/components/schemas/NamespaceID"}]
     Device:
       description: A client with its own revocable token.
       type: object
@@ -3515,6 +3769,10 @@ components:
         id: {type: string}
         expires_at: {type: string, format: date-time, description: Present for a browser session.}
         backup: {type: boolean, description: Present for a device that can only read backups.}
+        namespace:
+          description: Present if the device can use only that namespace.
+          allOf: [{$ref: "#/components/schemas/NamespaceID"}]
+        last_used_at: {type: string, format: date-time, description: "Up to 15 minutes before the last request. Absent if no use has been recorded."}
         user: {type: string}
         name: {type: string}
         created_at: {type: string, format: date-time}

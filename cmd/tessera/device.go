@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 )
 
@@ -25,13 +26,19 @@ func init() {
 		})
 	}
 	var isBackup bool
+	var namespace *string
 	createCommand := &cobra.Command{
 		Use: "create NAME", Short: "Create a device and print its token once", Args: cobra.ExactArgs(1),
 		RunE: withUser(func(ctx context.Context, sdk *client.Client, user string, arguments []string) error {
-			return createDevice(ctx, sdk, user, arguments[0], isBackup)
+			return createDevice(ctx, sdk, user, arguments[0], isBackup, namespace)
 		}),
 	}
 	createCommand.Flags().BoolVar(&isBackup, "backup", false, "make a read-only token for \"tessera backup run\" (administrators only)")
+	createCommand.Flags().Func("namespace", "make a token that can only read and edit the files of this `namespace`", func(text string) error {
+		namespace = &text
+		return nil
+	})
+	createCommand.MarkFlagsMutuallyExclusive("backup", "namespace")
 	command := newParentCommand("device", "Issue, list and revoke device tokens", groupSharing,
 		createCommand,
 		&cobra.Command{Use: "list", Short: "List devices", Args: cobra.NoArgs, RunE: withUser(printDevices)},
@@ -41,10 +48,18 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func createDevice(ctx context.Context, sdk *client.Client, user, name string, isBackup bool) error {
+func createDevice(ctx context.Context, sdk *client.Client, user, name string, isBackup bool, namespace *string) error {
 	create := sdk.CreateDevice
 	if isBackup {
 		create = sdk.CreateBackupDevice
+	} else if namespace != nil {
+		id, err := findNamespaceID(ctx, sdk, *namespace)
+		if err != nil {
+			return err
+		}
+		create = func(ctx context.Context, user, name string) (api.Device, error) {
+			return sdk.CreateLimitedDevice(ctx, user, name, id)
+		}
 	}
 	device, err := create(ctx, user, name)
 	if err != nil {
@@ -53,15 +68,31 @@ func createDevice(ctx context.Context, sdk *client.Client, user, name string, is
 	return printResult(device, "Created device %s of %s. Its token is not shown again: %s", device.ID, user, device.Token)
 }
 
+// findNamespaceID takes an ID as it is, because an administrator need not be a member.
+func findNamespaceID(ctx context.Context, sdk *client.Client, nameOrID string) (api.NamespaceID, error) {
+	if id, err := api.ParseNamespaceID(nameOrID); err == nil {
+		return id, nil
+	}
+	namespace, err := sdk.ResolveNamespace(ctx, nameOrID)
+	return namespace.ID, err
+}
+
 func printDevices(ctx context.Context, sdk *client.Client, user string, _ []string) error {
 	devices, err := sdk.ListDevices(ctx, user)
 	if err != nil {
 		return err
 	}
 	return printReport(devices, func(output io.Writer) {
-		writeRow(output, "ID", "CREATED", "NAME")
+		writeRow(output, "ID", "CREATED", "LAST USED", "NAME")
 		for _, device := range devices {
-			writeRow(output, device.ID, device.CreatedAt, device.Name)
+			var lastUse any = "-"
+			if !device.LastUsedAt.IsZero() {
+				lastUse = device.LastUsedAt
+			}
+			if device.Namespace != 0 {
+				device.Name += " (only namespace " + device.Namespace.String() + ")"
+			}
+			writeRow(output, device.ID, device.CreatedAt, lastUse, device.Name)
 		}
 	})
 }

@@ -78,16 +78,3 @@ func formatNameNote(list api.NamespaceList, namespace api.Namespace) string {
 	}
 	return ""
 }
-
-func printMembers(command *cobra.Command, target remote, _ []string) error {
-	members, err := target.sdk.ListMembers(command.Context(), target.namespace.ID)
-	if err != nil {
-		return err
-	}
-	return printReport(members, func(output io.Writer) {
-		writeRow(output, "USER", "ROLE")
-		for _, member := range members {
-			writeRow(output, member.User, member.Role)
-		}
-	})
-}

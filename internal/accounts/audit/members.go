@@ -25,9 +25,9 @@ func describeMemberChange(event *accounts.AuditEvent, change *journalpb.SetMembe
 	event.Action, event.Detail = "namespace.unshare", describePrincipal(change.User, change.GroupName)
 	if change.Role != "" {
 		event.Action = "namespace.share"
-		event.Detail += " as " + cmp.Or(result.Role, change.Role)
+		event.Detail += " as " + cmp.Or(result.GetRole(), change.Role)
 	}
-	if result.ExpiryUnixNano != 0 {
+	if result.GetExpiryUnixNano() != 0 {
 		event.Detail += " until " + time.Unix(0, result.ExpiryUnixNano).UTC().Format(time.RFC3339)
 	}
 	if change.IsRepeated {

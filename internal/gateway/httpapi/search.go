@@ -14,7 +14,7 @@ const searchPageTimeout = time.Second
 
 func init() {
 	registerEndpoint(endpoint{
-		pattern: "GET /v1/search", parameters: []string{"query", "namespace", "page_token", "limit"}, class: workclass.Bulk,
+		pattern: "GET /v1/search", allowsLimitedDevice: true, parameters: []string{"query", "namespace", "page_token", "limit"}, class: workclass.Bulk,
 		handle: bindHandler(listingEndpoints.searchNames),
 	})
 }

@@ -6,16 +6,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
 func TestMemberChangeAppliesOnlyToTheExpectedRole(t *testing.T) {
 	f := newFixture(t)
-	f.requireProblem(f.client.SetExpectedMember(f.ctx, f.owner, f.viewer.User, api.RoleEditor, api.NoRole), api.CodeInvalidState)
-	f.requireProblem(f.client.SetExpectedMember(f.ctx, f.owner, f.viewer.User, api.RoleOwner, api.RoleEditor), api.CodeInvalidState)
-	f.requireProblem(f.client.SetExpectedMember(f.ctx, f.owner, "removed", api.RoleEditor, api.RoleViewer), api.CodeInvalidState)
-	f.requireProblem(f.client.SetExpectedMember(f.ctx, f.owner, f.viewer.User, "", api.RoleViewer), api.CodeInvalidRequest)
-	require.NoError(t, f.client.SetExpectedMember(f.ctx, f.owner, f.viewer.User, api.RoleEditor, api.RoleViewer))
-	require.NoError(t, f.client.SetExpectedMember(f.ctx, f.owner, "added", api.RoleViewer, api.NoRole))
+	setExpectedRole := func(user string, role, expectedRole api.Role) error {
+		_, err := f.client.ChangeMember(f.ctx, f.owner, shard.MemberChange{Principal: user, Request: api.SetMemberRequest{Role: &role, ExpectedRole: expectedRole}})
+		return err
+	}
+	f.requireProblem(setExpectedRole(f.viewer.User, api.RoleEditor, api.NoRole), api.CodeInvalidState)
+	f.requireProblem(setExpectedRole(f.viewer.User, api.RoleOwner, api.RoleEditor), api.CodeInvalidState)
+	f.requireProblem(setExpectedRole("removed", api.RoleEditor, api.RoleViewer), api.CodeInvalidState)
+	f.requireProblem(setExpectedRole(f.viewer.User, "", api.RoleViewer), api.CodeInvalidRequest)
+	require.NoError(t, setExpectedRole(f.viewer.User, api.RoleEditor, api.RoleViewer))
+	require.NoError(t, setExpectedRole("added", api.RoleViewer, api.NoRole))
 	members, err := f.client.ListMembers(f.ctx, f.owner)
 	require.NoError(t, err)
 	require.Len(t, members, 4)

@@ -100,6 +100,7 @@ func (t *Transport) Execute(_ context.Context, shardIndex int, command *journalp
 func (t *Transport) Query(_ context.Context, shardIndex int, query *journalpb.Query) (*journalpb.Answer, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	query.ArrivalUnixNano = t.now().UnixNano()
 	return journal.AnswerIndexedQuery(t.shards[shardIndex].state, query, t.NameCache), nil
 }
 
