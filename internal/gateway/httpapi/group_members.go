@@ -13,8 +13,8 @@ import (
 const setGroupMemberPattern = "PUT " + namespacePath + "/groups/{group}"
 
 func init() {
-	registerEndpoint(endpoint{pattern: setGroupMemberPattern, handle: bindGroupHandler(namespaceEndpoints.setGroupMember)})
-	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/groups/{group}", handle: bindGroupHandler(namespaceEndpoints.removeGroupMember)})
+	registerEndpoint(endpoint{pattern: setGroupMemberPattern, isAdministrable: true, handle: bindGroupHandler(namespaceEndpoints.setGroupMember)})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/groups/{group}", isAdministrable: true, handle: bindGroupHandler(namespaceEndpoints.removeGroupMember)})
 }
 
 // nameGroupMembers returns those of members whose groups exist, with their names and in the order of those.

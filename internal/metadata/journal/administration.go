@@ -64,7 +64,7 @@ func (t *transaction) checkNotArchived() *refusal {
 	}
 	switch t.command.Action.(type) {
 	case *journalpb.Command_CreateNamespace, *journalpb.Command_UpdateNamespace, *journalpb.Command_CountUsage, *journalpb.Command_SetMember,
-		*journalpb.Command_ReleaseLock, *journalpb.Command_Purge, *journalpb.Command_PurgeSuperseded:
+		*journalpb.Command_ReleaseLock, *journalpb.Command_Purge, *journalpb.Command_PurgeSuperseded, *journalpb.Command_ExpireMember:
 		return nil
 	}
 	return convertValidationError(api.NewArchivedProblem(api.NamespaceID(t.namespace)))
@@ -97,7 +97,7 @@ func (v *view) getSummary() *journalpb.NamespaceSummary {
 	}
 	prefix, examinedCount := newKey(prefixMember, v.namespace), 0
 	for key := range scanPrefix(v.state, prefix) {
-		if user := string(key[len(prefix):]); v.getRole(user) == api.RoleOwner {
+		if user := string(key[len(prefix):]); v.getRole(user) == api.RoleOwner && !isGroupPrincipal(user) {
 			summary.Owners = append(summary.Owners, user)
 		}
 		if examinedCount++; examinedCount == maxExaminedMembers || len(summary.Owners) == min(maxListedOwners, int(v.head.OwnerCount)) {
@@ -118,7 +118,7 @@ func listAllNamespaces(state *writeBuffer, query *journalpb.Query, answer *journ
 			answer.HasMore, answer.Seq = true, namespace
 			return
 		}
-		current := view{state: state, namespace: namespace, head: head}
+		current := view{state: state, namespace: namespace, head: head, nowUnixNano: query.ArrivalUnixNano}
 		hasText := text == "" || strings.Contains(api.FoldName(head.Name), text) || parseError == nil && uint64(searchedID) == namespace
 		if hasText && (query.Member == "" || current.getRole(query.Member) != "") {
 			answer.Summaries = append(answer.Summaries, current.getSummary())
