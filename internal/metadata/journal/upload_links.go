@@ -68,7 +68,7 @@ func (t *transaction) authorizeUploadLink() *refusal {
 	if directory := t.findByID(link.DirectoryId); directory == nil || !directory.isDirectory() {
 		return newRefusal(api.CodeNotFound, "the directory of link %s does not exist", link.Id)
 	}
-	if version := t.getRoleVersions(t.command.User).WriteVersion; version != link.CreatorRoleVersion {
+	if version := t.getWriteVersion(t.command.User); version != link.CreatorRoleVersion {
 		return newRefusal(api.CodeForbidden, "the creator of link %s has write version %d, expected %d", link.Id, version, link.CreatorRoleVersion)
 	}
 	if t.head.IsArchived {
