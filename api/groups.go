@@ -54,7 +54,7 @@ type UserGroup struct {
 // GroupList is one page of GET /v1/groups, ordered by name.
 type GroupList struct {
 	Groups  []UserGroup `json:"groups"`
-	HasMore bool    `json:"has_more"`
+	HasMore bool        `json:"has_more"`
 }
 
 // GroupRequest is the body of POST /v1/groups and of PATCH /v1/groups/{group}.
