@@ -112,6 +112,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Clients and the browser
 
+- [WebDAV without replacing unseen revisions](webdav.md)
 - [The SDK's connections and failover](sdk-transport.md). **Partly superseded** by [transport-fallback](transport-fallback.md).
 - [Transfers on slow links](slow-links.md)
 - [Resuming a move between namespaces](resumable-tree-moves.md)

@@ -112,6 +112,9 @@ func refuseUnusedBlocks(operations []api.Operation, attached []chain.Block) erro
 
 // run returns once the commit is durable or has failed.
 func (s *save) run(ctx context.Context) (result api.CommitResult, err error) {
+	if s.request.CommitContent != nil {
+		return s.runContentCommit(ctx)
+	}
 	startTime := time.Now()
 	err = s.service.retryStalePins(ctx, func() (err error) {
 		result, err = s.runAttempt(ctx)

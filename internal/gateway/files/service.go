@@ -56,6 +56,8 @@ type Request struct {
 	OtherBaseRevisions []api.Seq
 	// IsAnnouncement makes StagePage use shard.Client.StageAnnouncedPage.
 	IsAnnouncement bool
+	// CommitContent, if set, replaces the commit of PutFile once the body is read. It passes commit a put with the blocks or pages of content.
+	CommitContent func(content api.Operation, commit CommitFunc) (api.CommitResult, error)
 }
 
 func (r *Request) newCommit(operations ...api.Operation) shard.Commit {

@@ -48,6 +48,9 @@ func isConnectionRequest(request *http.Request) bool {
 }
 
 func (h *Handler) identifyCaller(ctx context.Context, request *http.Request) (accounts.Identity, error) {
+	if isWebDAVRequest(request) {
+		return h.authenticateBasic(ctx, request)
+	}
 	authorization := request.Header.Get("Authorization")
 	if authorization == "" {
 		return h.authenticateSession(ctx, request)

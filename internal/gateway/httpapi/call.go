@@ -48,6 +48,8 @@ type call struct {
 	query           url.Values
 	// uploadLink is set once a request with accessUploadLink is authorized.
 	uploadLink *accounts.ShareLink
+	// etag, if set, replaces the entity tag that serveFile derives from the revision.
+	etag string
 	// download is set by streamBlocks.
 	download *downloadAccess
 

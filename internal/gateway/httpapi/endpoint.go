@@ -51,6 +51,8 @@ type endpoint struct {
 	isAdministrable bool
 	// allowsLimitedDevice admits a device that is limited to one namespace outside namespacePath; see checkDeviceLimit.
 	allowsLimitedDevice bool
+	// selectNamespace, if set, returns call.namespace for an authorized request outside namespacePath.
+	selectNamespace func(context.Context, *call) (string, error)
 	// isLongRunning disables progressTimeout.
 	isLongRunning bool
 	// isUnlimited exempts the endpoint from admission control.
@@ -70,7 +72,7 @@ func (e *endpoint) acceptsBody() bool {
 
 // usesStorage covers every endpoint of a namespace or a share link, so that a device changes gateways once.
 func (e *endpoint) usesStorage() bool {
-	return strings.Contains(e.pattern, namespacePath) || strings.Contains(e.pattern, "{token}")
+	return strings.Contains(e.pattern, namespacePath) || strings.Contains(e.pattern, "{token}") || e.selectNamespace != nil
 }
 
 var endpoints []endpoint
@@ -195,6 +197,11 @@ func (h *Handler) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 	}
 	if err := h.checkStorage(); err != nil && call.watchdog.usesStorage {
 		return err
+	}
+	if route.selectNamespace != nil {
+		if call.namespace, err = route.selectNamespace(ctx, call); err != nil {
+			return err
+		}
 	}
 	defer call.releaseBody()
 	if err := call.prepareBody(route); err != nil {

@@ -48,7 +48,7 @@ func (h *Handler) serveFile(ctx context.Context, call *call, selector shard.Sele
 	}
 	opened := shard.Selector{FileID: file.FileID, Seq: file.Revision}
 	file.Revision = cmp.Or(content.PathRevision, file.Revision)
-	etag, conditions := formatETag(file.Revision), call.request.Header
+	etag, conditions := cmp.Or(call.etag, formatETag(file.Revision)), call.request.Header
 	ifMatch, ifNoneMatch := getETagLists(conditions)
 	if len(conditions.Values("If-Match")) > 0 && !containsETag(ifMatch, etag) {
 		// The detail omits the directories, which the holder of a share link must not learn.

@@ -30,17 +30,24 @@ func (c *call) parseFileOperation(op api.Op) (request files.Request, operation a
 	return request, operation, err
 }
 
+func (c *call) checkBodyIsWholeFile() error {
+	if c.request.Header.Get("Content-Range") != "" {
+		return api.NewProblem(api.CodeInvalidRequest, "the request has a Content-Range header, but PUT replaces the whole file")
+	}
+	// net/http gives such a request an empty body, whatever the client sends.
+	if !c.request.ProtoAtLeast(1, 1) && c.request.Header.Get("Content-Length") == "" {
+		return api.NewProblem(api.CodeInvalidRequest, "the %s request has no Content-Length header, so the end of its body is unknown", c.request.Proto)
+	}
+	return nil
+}
+
 func (h fileEndpoints) putFile(ctx context.Context, call *call) error {
 	request, operation, err := call.parseFileOperation(api.OpPut)
 	if err != nil {
 		return err
 	}
-	if call.request.Header.Get("Content-Range") != "" {
-		return api.NewProblem(api.CodeInvalidRequest, "the request has a Content-Range header, but PUT replaces the whole file")
-	}
-	// net/http gives such a request an empty body, whatever the client sends.
-	if !call.request.ProtoAtLeast(1, 1) && call.request.Header.Get("Content-Length") == "" {
-		return api.NewProblem(api.CodeInvalidRequest, "the %s request has no Content-Length header, so the end of its body is unknown", call.request.Proto)
+	if err := call.checkBodyIsWholeFile(); err != nil {
+		return err
 	}
 	originalID, originalError := call.getUintParameter("conflict_of")
 	parentID, parentError := call.getUintParameter("parent_id")

@@ -75,6 +75,7 @@ type Handler struct {
 
 	// measurementSlots has an element for each running usage request.
 	measurementSlots chan struct{}
+	resolvedNames    resolvedNames
 }
 
 // NewHandler returns the handler of all endpoints. The caller must run the server that Channels returns.
@@ -86,7 +87,7 @@ func NewHandler(config Config) *Handler {
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
 		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(), linkPasswords: accounts.NewLinkPasswords(),
 		measurementSlots: make(chan struct{}, maxConcurrentMeasurements),
-		detached:         newDetachedRequests(), announcements: config.Announcements,
+		detached:         newDetachedRequests(), announcements: config.Announcements, resolvedNames: newResolvedNames(),
 	}
 	h.channels, h.mux = channel.NewServer(h, channel.Config{
 		Buffers: config.Buffers, Admission: config.Admission, NewCommitHandler: h.newChannelCommits, IsInStorm: config.IsInStorm,

@@ -13,22 +13,26 @@ func (h namespaceEndpoints) listNamespaces(ctx context.Context, call *call) erro
 	if err != nil {
 		return err
 	}
+	return call.writeResult(h.readNamespaceList(ctx, call, isPartial))
+}
+
+func (h *Handler) readNamespaceList(ctx context.Context, call *call, isPartial bool) (api.NamespaceList, error) {
 	home := newScope(call.identity, api.DeriveHomeNamespaceID(call.identity.User))
 	if call.checkNamespaceLimit(home.Namespace) != nil {
-		return call.writeResult(h.listOnlyNamespace(ctx, newScope(call.identity, call.identity.Namespace)))
+		return h.listOnlyNamespace(ctx, newScope(call.identity, call.identity.Namespace))
 	}
 	if isPartial {
-		return call.writeResult(h.listAvailableNamespaces(ctx, home))
+		return h.listAvailableNamespaces(ctx, home)
 	}
 	if err := h.resolveScope(ctx, call, home.Namespace.String()); err != nil {
-		return err
+		return api.NamespaceList{}, err
 	}
 	namespaces, err := h.shards.ListNamespaces(ctx, home.User)
-	return call.writeResult(api.NamespaceList{Namespaces: namespaces}, err)
+	return api.NamespaceList{Namespaces: namespaces}, err
 }
 
 // listAvailableNamespaces lists the home namespace even if it cannot be created or read, so that its name selects no other.
-func (h namespaceEndpoints) listAvailableNamespaces(ctx context.Context, home shard.Scope) (api.NamespaceList, error) {
+func (h *Handler) listAvailableNamespaces(ctx context.Context, home shard.Scope) (api.NamespaceList, error) {
 	isUnreachable := func(shardIndex int) bool { return h.hub.GetFeedAge(shardIndex) >= IsolationTimeout }
 	if !isUnreachable(h.shards.GetShard(home.Namespace)) {
 		homeContext, cancel := context.WithTimeout(ctx, shard.QuorumWaitTimeout)
@@ -44,7 +48,7 @@ func (h namespaceEndpoints) listAvailableNamespaces(ctx context.Context, home sh
 }
 
 // listOnlyNamespace reads one shard, which is all that a device with a namespace needs.
-func (h namespaceEndpoints) listOnlyNamespace(ctx context.Context, scope shard.Scope) (api.NamespaceList, error) {
+func (h *Handler) listOnlyNamespace(ctx context.Context, scope shard.Scope) (api.NamespaceList, error) {
 	namespace, err := h.shards.GetNamespace(ctx, scope)
 	if api.GetCode(err) == api.CodeNamespaceNotFound {
 		return api.NamespaceList{Namespaces: []api.Namespace{}}, nil

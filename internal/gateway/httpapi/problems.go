@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -59,7 +60,7 @@ func writeProblem(writer http.ResponseWriter, problem *api.Problem) {
 	header := writer.Header()
 	switch problem.Status {
 	case http.StatusUnauthorized:
-		header.Set("WWW-Authenticate", "Bearer")
+		header.Set("WWW-Authenticate", cmp.Or(header.Get("WWW-Authenticate"), "Bearer"))
 	case http.StatusTooManyRequests:
 		header.Set("Retry-After", "2")
 	case http.StatusServiceUnavailable:

@@ -20,7 +20,7 @@ const (
 
 // authorize returns the caller's identity if it has the credential that the endpoint requires.
 func (c *call) authorize(ctx context.Context) (identity accounts.Identity, err error) {
-	if strings.HasPrefix(c.request.URL.Path, "/v1/") && !isClusterRequest(c.request) {
+	if (c.access != accessPublic || strings.HasPrefix(c.request.URL.Path, "/v1/")) && !isClusterRequest(c.request) {
 		if err := c.handler.revocations.WaitForAccounts(ctx); err != nil {
 			return identity, err
 		}

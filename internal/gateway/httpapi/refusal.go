@@ -15,6 +15,9 @@ const maxDiscardBytes = 64 << 20
 // writeRefusal answers with problem. Over HTTP/1 it also reads the rest of the request body. Many clients read the response
 // only after they have sent it all, and a proxy takes the reset of a connection with unread input for a failure of the gateway.
 func (c *call) writeRefusal(problem *api.Problem) {
+	if problem.Status == http.StatusUnauthorized && isWebDAVRequest(c.request) {
+		c.writer.Header().Set("WWW-Authenticate", basicChallenge)
+	}
 	isAwaitingContinue := !c.hasReadBody && c.request.Header.Get("Expect") != ""
 	hasRemainder := c.request.ProtoMajor == 1 && c.request.ContentLength != 0 && !isAwaitingContinue
 	if hasRemainder && c.request.ContentLength <= maxDiscardBytes {

@@ -37,6 +37,7 @@ var keyScopes = [256]keyScope{
 	prefixOldLink:         scopeLeadingNamespace,
 	prefixEntry:           scopeLeadingNamespace,
 	prefixConflict:        scopeLeadingNamespace,
+	prefixWebDAV:          scopeLeadingNamespace,
 	prefixLock:            scopeLeadingNamespace,
 	prefixDeletion:        scopeLeadingNamespace,
 	prefixPagedContent:    scopeLeadingNamespace,

@@ -41,6 +41,7 @@ const (
 	prefixRoleVersions    = 'r' // namespace, user                             RoleVersions
 	prefixUploadLink      = 'u' // namespace, link ID                          UploadLinkUsage
 	prefixMark            = 's' // namespace, superseded file ID, revision     Mark
+	prefixWebDAV          = 'w' // namespace, file ID                          WebDAVState
 	prefixAccountVersion  = 'v' //                                             history ID, account version
 	prefixEarlierSpelling = 'y' // as prefixSpelling, NUL, folded name or nothing  the next folded name, or empty
 	prefixFork            = 'f' // namespace, history number                   seq before the namespace's first entry in that history

@@ -106,6 +106,9 @@ func (t *transaction) selectLockTarget(path string, expectedFileID uint64) (*ent
 	if reason == nil && cmp.Or(expectedFileID, file.FileId) != file.FileId {
 		return nil, newConflict(file.Revision, "the file at %q has changed: its ID is %d, expected %d", path, file.FileId, expectedFileID)
 	}
+	if reason == nil {
+		t.removeLeases(file, t.isLeaseExpired)
+	}
 	return file, reason
 }
 
@@ -157,5 +160,6 @@ func (t *transaction) releaseLock(path string, isForced bool, expected *journalp
 
 func (t *transaction) removeLock(fileID uint64) {
 	t.head.LockCount--
+	t.eraseLeases(fileID)
 	t.buffer.deleteKey(newKey(prefixLock, t.namespace, fileID))
 }

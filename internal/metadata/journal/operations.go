@@ -144,6 +144,7 @@ func (t *transaction) writeTombstone(target *entry, op api.ChangeOp) {
 	t.replaceContent(target.node, &node{Size: target.Size})
 	if op == api.ChangePurge {
 		maskRevision(target.node)
+		t.eraseWebDAVState(target.FileId)
 	}
 	target.IsDeleted, target.ConflictOf = true, 0
 	t.finishRevision(target, op)

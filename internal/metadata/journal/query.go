@@ -122,6 +122,9 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 		for _, file := range v.listLockedFiles() {
 			answer.Locks = append(answer.Locks, v.getLock(file))
 		}
+	case journalpb.Query_DESCRIBE_WEBDAV:
+		answer.Webdav = &journalpb.WebDAVAnswer{}
+		return v.answerWebDAVQuery(query, answer.Webdav)
 	case journalpb.Query_LIST_LOST_RANGES:
 		v.listLostRanges(query, answer)
 	case journalpb.Query_LIST_CONFLICTS:

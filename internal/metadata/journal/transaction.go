@@ -165,6 +165,8 @@ func (t *transaction) executeAction() *refusal {
 		return t.acquireLock(action.AcquireLock.Path, action.AcquireLock.FileId)
 	case *journalpb.Command_ReleaseLock:
 		return t.releaseLock(action.ReleaseLock.Path, action.ReleaseLock.IsForced, action.ReleaseLock.Expected)
+	case *journalpb.Command_Webdav:
+		return t.executeWebDAVCommand(action.Webdav)
 	case *journalpb.Command_Purge:
 		return t.purgeFile(action.Purge)
 	case *journalpb.Command_PurgeSuperseded:

@@ -115,6 +115,7 @@ type Command struct {
 	//	*Command_AdvanceAge
 	//	*Command_SetHistory
 	//	*Command_DeleteAuditRecords
+	//	*Command_Webdav
 	//	*Command_RecordLostBlocks
 	//	*Command_UpdateNamespace
 	//	*Command_CountUsage
@@ -323,6 +324,15 @@ func (x *Command) GetDeleteAuditRecords() *DeleteAuditRecords {
 	return nil
 }
 
+func (x *Command) GetWebdav() *WebDAVCommand {
+	if x != nil {
+		if x, ok := x.Action.(*Command_Webdav); ok {
+			return x.Webdav
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRecordLostBlocks() *RecordLostBlocks {
 	if x != nil {
 		if x, ok := x.Action.(*Command_RecordLostBlocks); ok {
@@ -482,6 +492,10 @@ type Command_DeleteAuditRecords struct {
 	DeleteAuditRecords *DeleteAuditRecords `protobuf:"bytes,18,opt,name=delete_audit_records,json=deleteAuditRecords,proto3,oneof"`
 }
 
+type Command_Webdav struct {
+	Webdav *WebDAVCommand `protobuf:"bytes,190,opt,name=webdav,proto3,oneof"` // Added in version 4.
+}
+
 type Command_RecordLostBlocks struct {
 	RecordLostBlocks *RecordLostBlocks `protobuf:"bytes,30,opt,name=record_lost_blocks,json=recordLostBlocks,proto3,oneof"`
 }
@@ -537,6 +551,8 @@ func (*Command_AdvanceAge) isCommand_Action() {}
 func (*Command_SetHistory) isCommand_Action() {}
 
 func (*Command_DeleteAuditRecords) isCommand_Action() {}
+
+func (*Command_Webdav) isCommand_Action() {}
 
 func (*Command_RecordLostBlocks) isCommand_Action() {}
 
@@ -2021,12 +2037,12 @@ var File_internal_metadata_journal_journalpb_command_proto protoreflect.FileDesc
 
 const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\n" +
-	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a5internal/metadata/journal/journalpb/upload_link.proto\"\x97\x01\n" +
+	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a5internal/metadata/journal/journalpb/upload_link.proto\x1a0internal/metadata/journal/journalpb/webdav.proto\"\x97\x01\n" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
-	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xb0\x0e\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xee\x0e\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -2051,7 +2067,8 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"advanceAge\x12>\n" +
 	"\vset_history\x18\x11 \x01(\v2\x1b.tessera.journal.v1.HistoryH\x00R\n" +
 	"setHistory\x12Z\n" +
-	"\x14delete_audit_records\x18\x12 \x01(\v2&.tessera.journal.v1.DeleteAuditRecordsH\x00R\x12deleteAuditRecords\x12T\n" +
+	"\x14delete_audit_records\x18\x12 \x01(\v2&.tessera.journal.v1.DeleteAuditRecordsH\x00R\x12deleteAuditRecords\x12<\n" +
+	"\x06webdav\x18\xbe\x01 \x01(\v2!.tessera.journal.v1.WebDAVCommandH\x00R\x06webdav\x12T\n" +
 	"\x12record_lost_blocks\x18\x1e \x01(\v2$.tessera.journal.v1.RecordLostBlocksH\x00R\x10recordLostBlocks\x12Q\n" +
 	"\x10update_namespace\x18\x83\x01 \x01(\v2#.tessera.journal.v1.UpdateNamespaceH\x00R\x0fupdateNamespace\x12B\n" +
 	"\vcount_usage\x18\x84\x01 \x01(\v2\x1e.tessera.journal.v1.CountUsageH\x00R\n" +
@@ -2238,20 +2255,21 @@ var file_internal_metadata_journal_journalpb_command_proto_goTypes = []any{
 	(*Refusal)(nil),            // 20: tessera.journal.v1.Refusal
 	(*IdempotencyRecord)(nil),  // 21: tessera.journal.v1.IdempotencyRecord
 	(*History)(nil),            // 22: tessera.journal.v1.History
-	(*UpdateNamespace)(nil),    // 23: tessera.journal.v1.UpdateNamespace
-	(*CountUsage)(nil),         // 24: tessera.journal.v1.CountUsage
-	(*PurgeSuperseded)(nil),    // 25: tessera.journal.v1.PurgeSuperseded
-	(*ChargeUpload)(nil),       // 26: tessera.journal.v1.ChargeUpload
-	(*SplitCommand)(nil),       // 27: tessera.journal.v1.SplitCommand
-	(*UploadLink)(nil),         // 28: tessera.journal.v1.UploadLink
-	(*Coverage)(nil),           // 29: tessera.journal.v1.Coverage
-	(*Caller)(nil),             // 30: tessera.journal.v1.Caller
-	(*Attributes)(nil),         // 31: tessera.journal.v1.Attributes
-	(*Lock)(nil),               // 32: tessera.journal.v1.Lock
-	(*Revocation)(nil),         // 33: tessera.journal.v1.Revocation
-	(*Join)(nil),               // 34: tessera.journal.v1.Join
-	(*SplitStatus)(nil),        // 35: tessera.journal.v1.SplitStatus
-	(*ChildRecord)(nil),        // 36: tessera.journal.v1.ChildRecord
+	(*WebDAVCommand)(nil),      // 23: tessera.journal.v1.WebDAVCommand
+	(*UpdateNamespace)(nil),    // 24: tessera.journal.v1.UpdateNamespace
+	(*CountUsage)(nil),         // 25: tessera.journal.v1.CountUsage
+	(*PurgeSuperseded)(nil),    // 26: tessera.journal.v1.PurgeSuperseded
+	(*ChargeUpload)(nil),       // 27: tessera.journal.v1.ChargeUpload
+	(*SplitCommand)(nil),       // 28: tessera.journal.v1.SplitCommand
+	(*UploadLink)(nil),         // 29: tessera.journal.v1.UploadLink
+	(*Coverage)(nil),           // 30: tessera.journal.v1.Coverage
+	(*Caller)(nil),             // 31: tessera.journal.v1.Caller
+	(*Attributes)(nil),         // 32: tessera.journal.v1.Attributes
+	(*Lock)(nil),               // 33: tessera.journal.v1.Lock
+	(*Revocation)(nil),         // 34: tessera.journal.v1.Revocation
+	(*Join)(nil),               // 35: tessera.journal.v1.Join
+	(*SplitStatus)(nil),        // 36: tessera.journal.v1.SplitStatus
+	(*ChildRecord)(nil),        // 37: tessera.journal.v1.ChildRecord
 }
 var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	4,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -2266,39 +2284,40 @@ var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	16, // 9: tessera.journal.v1.Command.advance_age:type_name -> tessera.journal.v1.AdvanceAge
 	22, // 10: tessera.journal.v1.Command.set_history:type_name -> tessera.journal.v1.History
 	17, // 11: tessera.journal.v1.Command.delete_audit_records:type_name -> tessera.journal.v1.DeleteAuditRecords
-	15, // 12: tessera.journal.v1.Command.record_lost_blocks:type_name -> tessera.journal.v1.RecordLostBlocks
-	23, // 13: tessera.journal.v1.Command.update_namespace:type_name -> tessera.journal.v1.UpdateNamespace
-	24, // 14: tessera.journal.v1.Command.count_usage:type_name -> tessera.journal.v1.CountUsage
-	25, // 15: tessera.journal.v1.Command.purge_superseded:type_name -> tessera.journal.v1.PurgeSuperseded
-	26, // 16: tessera.journal.v1.Command.charge_upload:type_name -> tessera.journal.v1.ChargeUpload
-	27, // 17: tessera.journal.v1.Command.split:type_name -> tessera.journal.v1.SplitCommand
-	2,  // 18: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
-	28, // 19: tessera.journal.v1.Command.upload_link:type_name -> tessera.journal.v1.UploadLink
-	29, // 20: tessera.journal.v1.Command.coverage:type_name -> tessera.journal.v1.Coverage
-	30, // 21: tessera.journal.v1.Command.caller:type_name -> tessera.journal.v1.Caller
-	6,  // 22: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
-	3,  // 23: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
-	5,  // 24: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
-	31, // 25: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
-	3,  // 26: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
-	32, // 27: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
-	1,  // 28: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
-	19, // 29: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
-	33, // 30: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
-	20, // 31: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	32, // 32: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	34, // 33: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
-	35, // 34: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
-	32, // 35: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	2,  // 36: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
-	36, // 37: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
-	19, // 38: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	2,  // 39: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 12: tessera.journal.v1.Command.webdav:type_name -> tessera.journal.v1.WebDAVCommand
+	15, // 13: tessera.journal.v1.Command.record_lost_blocks:type_name -> tessera.journal.v1.RecordLostBlocks
+	24, // 14: tessera.journal.v1.Command.update_namespace:type_name -> tessera.journal.v1.UpdateNamespace
+	25, // 15: tessera.journal.v1.Command.count_usage:type_name -> tessera.journal.v1.CountUsage
+	26, // 16: tessera.journal.v1.Command.purge_superseded:type_name -> tessera.journal.v1.PurgeSuperseded
+	27, // 17: tessera.journal.v1.Command.charge_upload:type_name -> tessera.journal.v1.ChargeUpload
+	28, // 18: tessera.journal.v1.Command.split:type_name -> tessera.journal.v1.SplitCommand
+	2,  // 19: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
+	29, // 20: tessera.journal.v1.Command.upload_link:type_name -> tessera.journal.v1.UploadLink
+	30, // 21: tessera.journal.v1.Command.coverage:type_name -> tessera.journal.v1.Coverage
+	31, // 22: tessera.journal.v1.Command.caller:type_name -> tessera.journal.v1.Caller
+	6,  // 23: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
+	3,  // 24: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
+	5,  // 25: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
+	32, // 26: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
+	3,  // 27: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
+	33, // 28: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
+	1,  // 29: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
+	19, // 30: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
+	34, // 31: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
+	20, // 32: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	33, // 33: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	35, // 34: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
+	36, // 35: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
+	33, // 36: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	2,  // 37: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
+	37, // 38: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
+	19, // 39: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	2,  // 40: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_command_proto_init() }
@@ -2311,6 +2330,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()
 	file_internal_metadata_journal_journalpb_upload_link_proto_init()
+	file_internal_metadata_journal_journalpb_webdav_proto_init()
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_StagePage)(nil),
@@ -2324,6 +2344,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		(*Command_AdvanceAge)(nil),
 		(*Command_SetHistory)(nil),
 		(*Command_DeleteAuditRecords)(nil),
+		(*Command_Webdav)(nil),
 		(*Command_RecordLostBlocks)(nil),
 		(*Command_UpdateNamespace)(nil),
 		(*Command_CountUsage)(nil),

@@ -53,6 +53,7 @@ const (
 	Query_LIST_LOST_RANGES         Query_Type = 32
 	Query_PLAN_UNDELETION          Query_Type = 33
 	Query_SEARCH_NAMES             Query_Type = 100 // Added in version 4.
+	Query_DESCRIBE_WEBDAV          Query_Type = 190 // Added in version 4.
 	Query_GET_ACCOUNT_VERSION      Query_Type = 70  // Added in version 4. Answer.seq has that of history_id.
 	Query_PLAN_REPLAY              Query_Type = 60
 	Query_GET_SPLIT_STATUS         Query_Type = 90 // Added in version 4.
@@ -91,6 +92,7 @@ var (
 		32:  "LIST_LOST_RANGES",
 		33:  "PLAN_UNDELETION",
 		100: "SEARCH_NAMES",
+		190: "DESCRIBE_WEBDAV",
 		70:  "GET_ACCOUNT_VERSION",
 		60:  "PLAN_REPLAY",
 		90:  "GET_SPLIT_STATUS",
@@ -126,6 +128,7 @@ var (
 		"LIST_LOST_RANGES":         32,
 		"PLAN_UNDELETION":          33,
 		"SEARCH_NAMES":             100,
+		"DESCRIBE_WEBDAV":          190,
 		"GET_ACCOUNT_VERSION":      70,
 		"PLAN_REPLAY":              60,
 		"GET_SPLIT_STATUS":         90,
@@ -187,12 +190,13 @@ type Query struct {
 	IncludesStaged  bool               `protobuf:"varint,132,opt,name=includes_staged,json=includesStaged,proto3" json:"includes_staged,omitempty"`    // For FIND_MISSING_BLOCKS.
 	SearchText      string             `protobuf:"bytes,100,opt,name=search_text,json=searchText,proto3" json:"search_text,omitempty"`                 // For SEARCH_NAMES.
 	EndFileId       uint64             `protobuf:"varint,101,opt,name=end_file_id,json=endFileId,proto3" json:"end_file_id,omitempty"`                 // For SEARCH_NAMES: the exclusive upper bound of the file IDs, or 0 for none.
-	IncludesMarks   bool               `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"`        // For LIST_CONFLICTS.
-	IncludesForks   bool               `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"`        // For GET_NAMESPACE.
-	Member          string             `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                            // For GET_NAMESPACE: the user whose role_versions the answer has.
-	Revocation      *Revocation        `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                                    // For PLAN_REPLAY.
-	ListsRestorable bool               `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"`  // For LIST_DELETED.
-	FurtherUsers    []string           `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`            // For LIST_NAMESPACES, from version 4. Their memberships name their user.
+	Webdav          *WebDAVQuery       `protobuf:"bytes,190,opt,name=webdav,proto3" json:"webdav,omitempty"`
+	IncludesMarks   bool               `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"`       // For LIST_CONFLICTS.
+	IncludesForks   bool               `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"`       // For GET_NAMESPACE.
+	Member          string             `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                           // For GET_NAMESPACE: the user whose role_versions the answer has.
+	Revocation      *Revocation        `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                                   // For PLAN_REPLAY.
+	ListsRestorable bool               `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"` // For LIST_DELETED.
+	FurtherUsers    []string           `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`           // For LIST_NAMESPACES, from version 4. Their memberships name their user.
 	// For LIST_NAMESPACES, LIST_REFERENCES, FIND_REVISIONS, FILTER_REFERENCED_BLOCKS and LIST_LOST_BLOCKS.
 	Coverage        *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	Caller          *Caller   `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -385,6 +389,13 @@ func (x *Query) GetEndFileId() uint64 {
 	return 0
 }
 
+func (x *Query) GetWebdav() *WebDAVQuery {
+	if x != nil {
+		return x.Webdav
+	}
+	return nil
+}
+
 func (x *Query) GetIncludesMarks() bool {
 	if x != nil {
 		return x.IncludesMarks
@@ -477,7 +488,8 @@ type Answer struct {
 	NextLostRange        *LostRange        `protobuf:"bytes,31,opt,name=next_lost_range,json=nextLostRange,proto3" json:"next_lost_range,omitempty"` // Only file_id and offset are set.
 	UndeletionSteps      []*UndeletionStep `protobuf:"bytes,32,rep,name=undeletion_steps,json=undeletionSteps,proto3" json:"undeletion_steps,omitempty"`
 	EarlierDeletionCount uint64            `protobuf:"varint,33,opt,name=earlier_deletion_count,json=earlierDeletionCount,proto3" json:"earlier_deletion_count,omitempty"`
-	NextEndFileId        uint64            `protobuf:"varint,100,opt,name=next_end_file_id,json=nextEndFileId,proto3" json:"next_end_file_id,omitempty"`      // For SEARCH_NAMES: the end_file_id of the next step, or 0 if the search is complete.
+	NextEndFileId        uint64            `protobuf:"varint,100,opt,name=next_end_file_id,json=nextEndFileId,proto3" json:"next_end_file_id,omitempty"` // For SEARCH_NAMES: the end_file_id of the next step, or 0 if the search is complete.
+	Webdav               *WebDAVAnswer     `protobuf:"bytes,190,opt,name=webdav,proto3" json:"webdav,omitempty"`
 	SupersededSeqs       []uint64          `protobuf:"varint,40,rep,packed,name=superseded_seqs,json=supersededSeqs,proto3" json:"superseded_seqs,omitempty"` // For LIST_CONFLICTS: one for each supersession mark. Marks follow the conflict copies.
 	MarkSeqs             []uint64          `protobuf:"varint,41,rep,packed,name=mark_seqs,json=markSeqs,proto3" json:"mark_seqs,omitempty"`                   // For LIST_CONFLICTS: the commit that added each mark, in the order of superseded_seqs.
 	Forks                []*Fork           `protobuf:"bytes,50,rep,name=forks,proto3" json:"forks,omitempty"`
@@ -693,6 +705,13 @@ func (x *Answer) GetNextEndFileId() uint64 {
 		return x.NextEndFileId
 	}
 	return 0
+}
+
+func (x *Answer) GetWebdav() *WebDAVAnswer {
+	if x != nil {
+		return x.Webdav
+	}
+	return nil
 }
 
 func (x *Answer) GetSupersededSeqs() []uint64 {
@@ -1193,7 +1212,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x8a\x0e\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a0internal/metadata/journal/journalpb/webdav.proto\"\xda\x0e\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1220,7 +1239,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0fincludes_staged\x18\x84\x01 \x01(\bR\x0eincludesStaged\x12\x1f\n" +
 	"\vsearch_text\x18d \x01(\tR\n" +
 	"searchText\x12\x1e\n" +
-	"\vend_file_id\x18e \x01(\x04R\tendFileId\x12%\n" +
+	"\vend_file_id\x18e \x01(\x04R\tendFileId\x128\n" +
+	"\x06webdav\x18\xbe\x01 \x01(\v2\x1f.tessera.journal.v1.WebDAVQueryR\x06webdav\x12%\n" +
 	"\x0eincludes_marks\x18( \x01(\bR\rincludesMarks\x12%\n" +
 	"\x0eincludes_forks\x182 \x01(\bR\rincludesForks\x12\x16\n" +
 	"\x06member\x18< \x01(\tR\x06member\x12>\n" +
@@ -1231,7 +1251,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\x128\n" +
 	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\x123\n" +
 	"\x06caller\x18\xa0\x01 \x01(\v2\x1a.tessera.journal.v1.CallerR\x06caller\x12+\n" +
-	"\x11arrival_unix_nano\x18\xa1\x01 \x01(\x10R\x0farrivalUnixNano\"\x8f\x05\n" +
+	"\x11arrival_unix_nano\x18\xa1\x01 \x01(\x10R\x0farrivalUnixNano\"\xa5\x05\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1263,11 +1283,12 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
 	"\x0fPLAN_UNDELETION\x10!\x12\x10\n" +
-	"\fSEARCH_NAMES\x10d\x12\x17\n" +
+	"\fSEARCH_NAMES\x10d\x12\x14\n" +
+	"\x0fDESCRIBE_WEBDAV\x10\xbe\x01\x12\x17\n" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
 	"\vPLAN_REPLAY\x10<\x12\x14\n" +
 	"\x10GET_SPLIT_STATUS\x10Z\x12\x12\n" +
-	"\x0eFIND_NAMESPACE\x10[\"\xb9\r\n" +
+	"\x0eFIND_NAMESPACE\x10[\"\xf4\r\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1297,7 +1318,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0fnext_lost_range\x18\x1f \x01(\v2\x1d.tessera.journal.v1.LostRangeR\rnextLostRange\x12M\n" +
 	"\x10undeletion_steps\x18  \x03(\v2\".tessera.journal.v1.UndeletionStepR\x0fundeletionSteps\x124\n" +
 	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\x12'\n" +
-	"\x10next_end_file_id\x18d \x01(\x04R\rnextEndFileId\x12'\n" +
+	"\x10next_end_file_id\x18d \x01(\x04R\rnextEndFileId\x129\n" +
+	"\x06webdav\x18\xbe\x01 \x01(\v2 .tessera.journal.v1.WebDAVAnswerR\x06webdav\x12'\n" +
 	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\x12\x1b\n" +
 	"\tmark_seqs\x18) \x03(\x04R\bmarkSeqs\x12.\n" +
 	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\x12,\n" +
@@ -1370,54 +1392,58 @@ var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
 	(*LostRange)(nil),         // 8: tessera.journal.v1.LostRange
 	(*Command)(nil),           // 9: tessera.journal.v1.Command
 	(*BlockScanPosition)(nil), // 10: tessera.journal.v1.BlockScanPosition
-	(*Revocation)(nil),        // 11: tessera.journal.v1.Revocation
-	(*Coverage)(nil),          // 12: tessera.journal.v1.Coverage
-	(*Caller)(nil),            // 13: tessera.journal.v1.Caller
-	(*Refusal)(nil),           // 14: tessera.journal.v1.Refusal
-	(*Lock)(nil),              // 15: tessera.journal.v1.Lock
-	(*Result)(nil),            // 16: tessera.journal.v1.Result
-	(*NamespaceSummary)(nil),  // 17: tessera.journal.v1.NamespaceSummary
-	(*BlockScan)(nil),         // 18: tessera.journal.v1.BlockScan
-	(*AuditRecord)(nil),       // 19: tessera.journal.v1.AuditRecord
-	(*RoleVersions)(nil),      // 20: tessera.journal.v1.RoleVersions
-	(*SplitStatus)(nil),       // 21: tessera.journal.v1.SplitStatus
-	(*Operation)(nil),         // 22: tessera.journal.v1.Operation
-	(*Join)(nil),              // 23: tessera.journal.v1.Join
-	(*PagedContent)(nil),      // 24: tessera.journal.v1.PagedContent
+	(*WebDAVQuery)(nil),       // 11: tessera.journal.v1.WebDAVQuery
+	(*Revocation)(nil),        // 12: tessera.journal.v1.Revocation
+	(*Coverage)(nil),          // 13: tessera.journal.v1.Coverage
+	(*Caller)(nil),            // 14: tessera.journal.v1.Caller
+	(*Refusal)(nil),           // 15: tessera.journal.v1.Refusal
+	(*Lock)(nil),              // 16: tessera.journal.v1.Lock
+	(*Result)(nil),            // 17: tessera.journal.v1.Result
+	(*NamespaceSummary)(nil),  // 18: tessera.journal.v1.NamespaceSummary
+	(*BlockScan)(nil),         // 19: tessera.journal.v1.BlockScan
+	(*AuditRecord)(nil),       // 20: tessera.journal.v1.AuditRecord
+	(*WebDAVAnswer)(nil),      // 21: tessera.journal.v1.WebDAVAnswer
+	(*RoleVersions)(nil),      // 22: tessera.journal.v1.RoleVersions
+	(*SplitStatus)(nil),       // 23: tessera.journal.v1.SplitStatus
+	(*Operation)(nil),         // 24: tessera.journal.v1.Operation
+	(*Join)(nil),              // 25: tessera.journal.v1.Join
+	(*PagedContent)(nil),      // 26: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
 	9,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
 	10, // 2: tessera.journal.v1.Query.scan_position:type_name -> tessera.journal.v1.BlockScanPosition
-	11, // 3: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
-	12, // 4: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
-	13, // 5: tessera.journal.v1.Query.caller:type_name -> tessera.journal.v1.Caller
-	14, // 6: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	5,  // 7: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	6,  // 8: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	15, // 9: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	16, // 10: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	7,  // 11: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	17, // 12: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
-	18, // 13: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
-	19, // 14: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	6,  // 15: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	8,  // 16: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	8,  // 17: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	4,  // 18: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
-	3,  // 19: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
-	20, // 20: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
-	9,  // 21: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
-	21, // 22: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
-	5,  // 23: tessera.journal.v1.Answer.group_memberships:type_name -> tessera.journal.v1.Membership
-	22, // 24: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
-	23, // 25: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	24, // 26: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 3: tessera.journal.v1.Query.webdav:type_name -> tessera.journal.v1.WebDAVQuery
+	12, // 4: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
+	13, // 5: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
+	14, // 6: tessera.journal.v1.Query.caller:type_name -> tessera.journal.v1.Caller
+	15, // 7: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	5,  // 8: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	6,  // 9: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	16, // 10: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	17, // 11: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	7,  // 12: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	18, // 13: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
+	19, // 14: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
+	20, // 15: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	6,  // 16: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	8,  // 17: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	8,  // 18: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	4,  // 19: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	21, // 20: tessera.journal.v1.Answer.webdav:type_name -> tessera.journal.v1.WebDAVAnswer
+	3,  // 21: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
+	22, // 22: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
+	9,  // 23: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
+	23, // 24: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
+	5,  // 25: tessera.journal.v1.Answer.group_memberships:type_name -> tessera.journal.v1.Membership
+	24, // 26: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	25, // 27: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	26, // 28: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }
@@ -1430,6 +1456,7 @@ func file_internal_metadata_journal_journalpb_query_proto_init() {
 	file_internal_metadata_journal_journalpb_command_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()
+	file_internal_metadata_journal_journalpb_webdav_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

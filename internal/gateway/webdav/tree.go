@@ -1,0 +1,232 @@
+package webdav
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"path"
+	"strings"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+var errRoot = api.NewProblem(api.CodeForbidden, "the root directory of a namespace cannot be deleted, moved, copied or replaced")
+
+func (r *Request) createCollection(ctx context.Context) error {
+	if count, _ := r.Exchange.Read(make([]byte, 1)); count > 0 {
+		return newStatusProblem(http.StatusUnsupportedMediaType, "MKCOL accepts no request body")
+	}
+	return retryStale(func() error {
+		target, err := r.describeCreatable(ctx, r.path)
+		if err != nil {
+			return err
+		}
+		if target.File != nil {
+			return r.refuseMethod("%q already exists", r.path)
+		}
+		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true)); err != nil {
+			return err
+		}
+		if _, err := r.commitOperations(ctx, destination{resource: target}.addressOperation(api.Operation{Op: api.OpMkdir})); err != nil {
+			return err
+		}
+		return r.writeStatus(http.StatusCreated)
+	})
+}
+
+func (r *Request) deleteResource(ctx context.Context) error {
+	if r.path == "" {
+		return errRoot
+	}
+	return retryStale(func() error {
+		target, err := r.describeExisting(ctx, r.path, true)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true)); err != nil {
+			return err
+		}
+		// rclone deletes a file that has another size after its upload, as the original of a conflict copy has.
+		conflictCopy, err := r.selectDestination(ctx, target)
+		if err != nil {
+			return err
+		}
+		if conflictCopy.conflictOf != 0 && conflictCopy.File != nil {
+			return api.NewProblem(api.CodeInvalidState, "this device's version of %q is saved as %q; resolve that conflict before deleting the other version", r.path, conflictCopy.path)
+		}
+		if err := r.recordSeenRevision(ctx, target); err != nil {
+			return err
+		}
+		if _, err := r.commitOperations(ctx, target.newOperation(api.OpDelete)); err != nil {
+			return err
+		}
+		return r.writeStatus(http.StatusNoContent)
+	})
+}
+
+// transfer is a COPY or MOVE.
+type transfer struct {
+	*Request
+	isMove, isRecursive, mayOverwrite bool
+	destinationPath                   string
+}
+
+func (r *Request) transferResource(ctx context.Context) error {
+	depth, err := r.getDepth("0", "infinity")
+	if err != nil {
+		return err
+	}
+	overwrite := strings.ToUpper(cmp.Or(r.HTTP.Header.Get("Overwrite"), "T"))
+	if overwrite != "T" && overwrite != "F" {
+		return api.NewProblem(api.CodeInvalidRequest, "Overwrite is %.50q, expected T or F", overwrite)
+	}
+	destinationPath, isInNamespace, err := r.resolveURL(ctx, r.HTTP.Header.Get("Destination"))
+	switch {
+	case err != nil:
+		return err
+	case !isInNamespace:
+		return newStatusProblem(http.StatusBadGateway, "Destination is outside namespace %q; download and upload the files instead", r.namespace)
+	case r.path == "" || destinationPath == "":
+		return errRoot
+	}
+	t := transfer{Request: r, isMove: r.HTTP.Method == "MOVE", isRecursive: depth != "0", mayOverwrite: overwrite == "T", destinationPath: destinationPath}
+	return retryStale(func() error { return t.runAttempt(ctx) })
+}
+
+func (t *transfer) runAttempt(ctx context.Context) error {
+	source, err := t.describeExisting(ctx, t.path, t.isMove)
+	if err != nil {
+		return err
+	}
+	requested, err := t.describeCreatable(ctx, t.destinationPath)
+	if err != nil {
+		return err
+	}
+	if isRespelling := t.isMove && t.path != t.destinationPath && requested.File != nil && requested.File.FileID == source.File.FileID; isRespelling {
+		requested.File = nil
+	} else if isWithin(t.path, t.destinationPath) || isWithin(t.destinationPath, t.path) {
+		return api.NewProblem(api.CodeForbidden, "one of %q and %q contains the other", t.path, t.destinationPath)
+	}
+	if err := cmp.Or(t.checkConditions(ctx, source, requested), t.checkLeases(requested, requested.File == nil)); err != nil {
+		return err
+	}
+	if requested.File != nil && !t.mayOverwrite && !t.hasRestored {
+		return api.NewProblem(api.CodeConflict, "%q exists, and Overwrite is F", t.destinationPath)
+	}
+	var returningID api.FileID
+	if t.isMove {
+		if err := t.checkLeases(source, true); err != nil {
+			return err
+		}
+		returningID = source.File.FileID
+	}
+	if err := t.restoreDisplaced(ctx, requested, source.File.Kind, returningID); err != nil {
+		return err
+	}
+	selected, err := t.selectDestination(ctx, requested)
+	if err != nil {
+		return err
+	}
+	if t.isMove {
+		err = t.moveEntry(ctx, source, selected)
+	} else {
+		err = t.copyEntry(ctx, source, selected)
+	}
+	if err != nil {
+		return err
+	}
+	return t.writeOutcome(selected, selected.File != nil)
+}
+
+// isWithin reports whether entryPath is, or is beneath, directoryPath.
+func isWithin(entryPath, directoryPath string) bool {
+	return strings.HasPrefix(api.FoldName(entryPath)+"/", api.FoldName(directoryPath)+"/")
+}
+
+func newCopyOperation(source *api.FileInfo) api.Operation {
+	return api.Operation{Op: api.OpCopy, SourceFileID: source.FileID, SourceRevision: source.Revision}
+}
+
+func (t *transfer) moveEntry(ctx context.Context, source *resource, selected destination) error {
+	if err := t.recordSeenRevision(ctx, source); err != nil {
+		return err
+	}
+	// An editor that saves through a temporary file keeps the file's ID, history and lock. A copy would make an unseen source count as seen.
+	if source.IsSeen && !source.isDirectory() && selected.File != nil && !selected.isDirectory() {
+		_, err := t.commitOperations(ctx, selected.addressOperation(newCopyOperation(source.File)), source.newOperation(api.OpDelete))
+		return err
+	}
+	move := source.newOperation(api.OpMove)
+	move.DestinationParentID, move.Destination, move.ConflictOf = selected.ParentID, path.Base(selected.path), selected.conflictOf
+	if _, err := t.commitOperations(ctx, append(selected.clearOccupant(), move)...); err != nil {
+		return err
+	}
+	// A WebDAV lock does not move with its file. One that stays after a failure expires.
+	for _, lease := range source.State.Leases {
+		if lease.Token != "" {
+			_ = t.updateState(ctx, source.File.FileID, &shard.WebDAVCommand{ReleasedToken: lease.Token})
+		}
+	}
+	return nil
+}
+
+func (t *transfer) copyEntry(ctx context.Context, source *resource, selected destination) error {
+	var operations []api.Operation
+	if source.isDirectory() || selected.isDirectory() {
+		operations = selected.clearOccupant()
+	}
+	operation := newCopyOperation(source.File)
+	if source.isDirectory() {
+		operation = api.Operation{Op: api.OpMkdir}
+	}
+	result, err := t.commitOperations(ctx, append(operations, selected.addressOperation(operation))...)
+	if err != nil {
+		return err
+	}
+	copyID := result.Files[len(operations)].FileID
+	if len(source.State.Properties) > 0 {
+		err = t.updateState(ctx, copyID, &shard.WebDAVCommand{Properties: source.State.Properties})
+	}
+	if err != nil || !source.isDirectory() || !t.isRecursive {
+		return err
+	}
+	return t.copyDescendants(ctx, source, copyID)
+}
+
+// copyDescendants commits one page at a time. A concurrent change beneath copyID ends it with the earlier pages in place.
+func (t *transfer) copyDescendants(ctx context.Context, source *resource, copyID api.FileID) error {
+	return t.visitPages(ctx, source, t.Shards.ListSubtree, operationsPerPage, func(page []api.FileInfo) error {
+		operations := make([]api.Operation, len(page))
+		for index, file := range page {
+			if operations[index] = newCopyOperation(&file); file.Kind == api.KindDirectory {
+				operations[index] = api.Operation{Op: api.OpMkdir}
+			}
+			operations[index].ParentID, operations[index].Path = copyID, strings.TrimPrefix(file.Path, source.File.Path+"/")
+		}
+		_, err := t.commitOperations(ctx, operations...)
+		if api.GetCode(err) == api.CodeConflict {
+			return api.NewProblem(api.CodeInvalidState, "the copy is incomplete: %v", err)
+		}
+		return err
+	})
+}
+
+type listFunc func(context.Context, shard.Scope, shard.Selector, shard.Pagination) (api.Listing, error)
+
+// visitPages passes visit each page of the listing of directory that is not empty. All describe the seq at which directory was read.
+func (r *Request) visitPages(ctx context.Context, directory *resource, list listFunc, pageLength int, visit func([]api.FileInfo) error) error {
+	pagination := shard.Pagination{Limit: pageLength}
+	for hasMore := directory.Seq != 0; hasMore; hasMore = pagination.Token != "" {
+		page, err := list(ctx, r.Caller.Scope, shard.Selector{FileID: directory.File.FileID, Seq: directory.Seq}, pagination)
+		if err == nil && len(page.Files) > 0 {
+			err = visit(page.Files)
+		}
+		if err != nil {
+			return err
+		}
+		r.Caller.Monitor.RecordProgress()
+		pagination.Token = page.NextPageToken
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+# WebDAV without replacing unseen revisions
+
+## Problem
+
+rclone, phones and file managers speak WebDAV, whose `PUT` overwrites unconditionally. No interface of Tessera may do that.
+Editors also save by deleting or renaming the old file first, and rclone deletes the target after a failed upload and tries again.
+
+## The library
+
+| Option | litmus 0.13 | Other obstacles |
+|---|---|---|
+| `golang.org/x/net/webdav` v0.63 with its own in-memory file system and locks | 3 failed and 7 skipped of 104, and 1 warning | `PUT` ignores `If-Match`. A failed read answers 404 or 405, and a listing skips entries that fail, which a syncing client takes for deletions. `MOVE` deletes its destination in a separate step. Its package comment says that it is not hardened |
+| `emersion/go-webdav` | Not run | No `LOCK` |
+| The methods on `encoding/xml` and `net/http` | 104 passed, no warning | About 1,300 lines to maintain |
+
+The failures of the first are in its handler (shared locks, entity tags in `If`, an invalid namespace declaration), where no file system can correct them, and its parsers are not exported. So the third was chosen.
+Authentication, admission, uploads and range reads are those of the API.
+
+Fuzzing found that `xml.Decoder` accepts `<t:0/>`, whose local name is invalid without its prefix. Stored as a property, it would have broken the directory's listing for every user. Names and repeated attributes are now checked.
+
+## Who has seen what
+
+A table of recent deletions in the gateway would fail at a second gateway and after a restart. The journal already has the answer: the former occupants of each path, and the device of each revision.
+One query returns the occupant, whether the device has seen it, and otherwise the former occupant that the device removed. The commit states base revisions, and a conflict repeats the decision.
+Only a removal with `If-Match` needs a new record, because nothing else shows that the device had the tag.
+
+"The current revision is by this device" was not enough. Each of these makes such a revision without showing the content, and has a case in `test/webdav`:
+
+- renaming the file and renaming it back;
+- the undeletion that the rule itself performs, after which rclone's retry would have replaced the file;
+- `LOCK` of the deleted path, which creates an empty file;
+- moving the file over one's own, if that is done as a copy.
+
+So the check walks back to the last write of the content, and every revision on the way must be the device's.
+
+rclone compares the size at the path after an upload, deletes the file if it differs, and tries three times. By the rule alone that would end with three conflict copies and a deleted original.
+A device's saves of one day therefore update one copy, and the device cannot delete the original while that copy is open.
+
+A `PUT` chooses its target after the body is stored. A colleague's save during a long upload then turns it into a conflict copy without a second transfer.
+
+## Locks
+
+A lock token is a lease beside the file's ordinary lock, in the shard. It is removed with that lock. Directory locks are stored in the same way but enforced by gateways:
+checking ancestors in the state machine would add lookups to every save, for a feature that only the conformance suite was seen to use.
