@@ -94,6 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Access
 
+- [Provisioning with SCIM](scim.md)
 - [Revocation at a partitioned gateway](revocation.md). **Partly superseded** by [revocation-outbox](revocation-outbox.md).
 - [Deleting revoked devices](revoked-device-retention.md)
 - [What a purge left readable](purge-visibility.md)

@@ -27,6 +27,8 @@ type accountCache struct {
 	users          map[string]*User
 	groups         map[uint64]*Group // It includes deleted groups.
 	devicesByToken map[[sha256.Size]byte]*Device
+	// namesByKey indexes users.
+	namesByKey map[UserKey][]string
 	// devicesByUser holds the same devices, oldest change first.
 	devicesByUser map[string][]*Device
 	// operatorCandidates holds the creation time, by ID, of each device of AdministratorName that is named OperatorDeviceName.
@@ -42,6 +44,7 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 	defer a.mutex.Unlock()
 	if isNewHistory {
 		a.version, a.users, a.devicesByToken = 0, map[string]*User{}, map[[sha256.Size]byte]*Device{}
+		a.namesByKey = map[UserKey][]string{}
 		a.devicesByUser, a.operatorCandidates, a.groups = map[string][]*Device{}, map[string]int64{}, map[uint64]*Group{}
 	}
 	if delta.GetVersion() <= a.version || delta.BaseVersion > a.version {
@@ -56,6 +59,7 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 		if user := change.User; user.GetChangedAt() > a.version {
 			previous := a.users[user.Name]
 			a.users[user.Name] = user
+			a.indexUserLocked(previous, user)
 			a.recordLostGroups(previous, user)
 			hasMissedDisabling := previous != nil && !previous.IsDisabled && previous.EnabledAt != user.EnabledAt
 			if user.IsDisabled || hasMissedDisabling {

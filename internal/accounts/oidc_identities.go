@@ -46,11 +46,11 @@ func (c *Client) FindUserByClaim(ctx context.Context, claim string, isEmail bool
 
 func selectUserByClaim(users []*User, claim string, isEmail bool) (*User, error) {
 	// Version 1 allowed several equivalent names.
-	if index := slices.IndexFunc(users, func(user *User) bool { return user.Name == claim }); index >= 0 {
+	if index := slices.IndexFunc(users, func(user *User) bool { return GetSignInName(user) == claim }); index >= 0 {
 		return users[index], nil
 	}
 	isNamed := NewClaimMatcher(claim, isEmail)
-	users = slices.DeleteFunc(users, func(user *User) bool { return !isNamed(user.Name) })
+	users = slices.DeleteFunc(users, func(user *User) bool { return !isNamed(GetSignInName(user)) })
 	switch {
 	case len(users) == 0:
 		return nil, ErrUserNotFound

@@ -156,6 +156,11 @@ func (w *accountWriter) updateUser(update *controlpb.UserUpdate) error {
 	if update.ExternalId != nil {
 		user.ExternalId = *update.ExternalId
 	}
+	if update.Profile != nil {
+		if err := w.replaceProfile(user, update.Profile); err != nil {
+			return err
+		}
+	}
 	if err := w.updateAdministratorIndex(user, records.ReadCounter(w.batch, prefixDeviceCount+user.Name)); err != nil {
 		return err
 	}

@@ -168,16 +168,6 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, idempotencyKey,
 	})
 }
 
-// SetUserExternalID stores the ID that a provisioning system has for the user called name.
-func (c *Client) SetUserExternalID(ctx context.Context, actor Identity, name, externalID string) error {
-	if err := cmp.Or(api.CheckClusterVersion(c.control.Map().GetClusterVersion(), 4, "an external ID"), api.ValidateExternalID(externalID)); err != nil {
-		return err
-	}
-	return c.executeAndRefresh(ctx, &controlpb.Command{
-		UpdateUser: &controlpb.UserUpdate{Name: name, ExternalId: &externalID}, AuditEvent: actor.NewEvent("user.update", name, "external_id="+externalID),
-	})
-}
-
 // executeUserUpdate makes an update that gives access conditional on the current user.
 // However long it is delayed, it thus cannot undo a later disabling or demotion.
 func (c *Client) executeUserUpdate(ctx context.Context, command *controlpb.Command) error {

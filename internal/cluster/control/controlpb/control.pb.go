@@ -1189,7 +1189,8 @@ type User struct {
 	GroupIds        []uint64 `protobuf:"fixed64,160,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	GroupJoinUnixMs []int64  `protobuf:"varint,161,rep,packed,name=group_join_unix_ms,json=groupJoinUnixMs,proto3" json:"group_join_unix_ms,omitempty"`
 	// Added in version 4: the ID that a provisioning system has for the user.
-	ExternalId    string `protobuf:"bytes,162,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	ExternalId    string       `protobuf:"bytes,162,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	Profile       *UserProfile `protobuf:"bytes,190,opt,name=profile,proto3" json:"profile,omitempty"` // Added in version 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1323,74 @@ func (x *User) GetExternalId() string {
 	return ""
 }
 
+func (x *User) GetProfile() *UserProfile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+// UserProfile is what a provisioning system has stated about a user.
+type UserProfile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SignInName    string                 `protobuf:"bytes,1,opt,name=sign_in_name,json=signInName,proto3" json:"sign_in_name,omitempty"`
+	Attributes    []byte                 `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"` // A JSON object.
+	IsDeleted     bool                   `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserProfile) Reset() {
+	*x = UserProfile{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserProfile) ProtoMessage() {}
+
+func (x *UserProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserProfile.ProtoReflect.Descriptor instead.
+func (*UserProfile) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UserProfile) GetSignInName() string {
+	if x != nil {
+		return x.SignInName
+	}
+	return ""
+}
+
+func (x *UserProfile) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *UserProfile) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
 // OIDCIdentity holds the claims iss and sub of an ID token.
 type OIDCIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1333,7 +1402,7 @@ type OIDCIdentity struct {
 
 func (x *OIDCIdentity) Reset() {
 	*x = OIDCIdentity{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1414,7 @@ func (x *OIDCIdentity) String() string {
 func (*OIDCIdentity) ProtoMessage() {}
 
 func (x *OIDCIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1427,7 @@ func (x *OIDCIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OIDCIdentity.ProtoReflect.Descriptor instead.
 func (*OIDCIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OIDCIdentity) GetIssuer() string {
@@ -1397,7 +1466,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1478,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1491,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Device) GetChangedAt() uint64 {
@@ -1513,7 +1582,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1594,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1607,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Invitation) GetUser() string {
@@ -1618,7 +1687,7 @@ type ShareLink struct {
 
 func (x *ShareLink) Reset() {
 	*x = ShareLink{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1699,7 @@ func (x *ShareLink) String() string {
 func (*ShareLink) ProtoMessage() {}
 
 func (x *ShareLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1712,7 @@ func (x *ShareLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareLink.ProtoReflect.Descriptor instead.
 func (*ShareLink) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShareLink) GetNamespace() uint64 {
@@ -1748,7 +1817,7 @@ type ShareLinkList struct {
 
 func (x *ShareLinkList) Reset() {
 	*x = ShareLinkList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1829,7 @@ func (x *ShareLinkList) String() string {
 func (*ShareLinkList) ProtoMessage() {}
 
 func (x *ShareLinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1842,7 @@ func (x *ShareLinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareLinkList.ProtoReflect.Descriptor instead.
 func (*ShareLinkList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShareLinkList) GetLinks() []*ShareLink {
@@ -1805,7 +1874,7 @@ type RevokedGrant struct {
 
 func (x *RevokedGrant) Reset() {
 	*x = RevokedGrant{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1886,7 @@ func (x *RevokedGrant) String() string {
 func (*RevokedGrant) ProtoMessage() {}
 
 func (x *RevokedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1899,7 @@ func (x *RevokedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedGrant.ProtoReflect.Descriptor instead.
 func (*RevokedGrant) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokedGrant) GetKind() string {
@@ -1884,7 +1953,7 @@ type RevokedGrantList struct {
 
 func (x *RevokedGrantList) Reset() {
 	*x = RevokedGrantList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1965,7 @@ func (x *RevokedGrantList) String() string {
 func (*RevokedGrantList) ProtoMessage() {}
 
 func (x *RevokedGrantList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1978,7 @@ func (x *RevokedGrantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedGrantList.ProtoReflect.Descriptor instead.
 func (*RevokedGrantList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokedGrantList) GetGrants() []*RevokedGrant {
@@ -1931,7 +2000,7 @@ type AccountChange struct {
 
 func (x *AccountChange) Reset() {
 	*x = AccountChange{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2012,7 @@ func (x *AccountChange) String() string {
 func (*AccountChange) ProtoMessage() {}
 
 func (x *AccountChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2025,7 @@ func (x *AccountChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange.ProtoReflect.Descriptor instead.
 func (*AccountChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccountChange) GetUser() *User {
@@ -1995,7 +2064,7 @@ type AccountDelta struct {
 
 func (x *AccountDelta) Reset() {
 	*x = AccountDelta{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2076,7 @@ func (x *AccountDelta) String() string {
 func (*AccountDelta) ProtoMessage() {}
 
 func (x *AccountDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2089,7 @@ func (x *AccountDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountDelta.ProtoReflect.Descriptor instead.
 func (*AccountDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccountDelta) GetBaseVersion() uint64 {
@@ -2068,15 +2137,16 @@ type UserUpdate struct {
 	EnabledUnixMs  int64 `protobuf:"varint,5,opt,name=enabled_unix_ms,json=enabledUnixMs,proto3" json:"enabled_unix_ms,omitempty"`
 	PromotedUnixMs int64 `protobuf:"varint,6,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
 	// Added in version 4. If set, it must be the user's changed_at, so that a delayed command cannot undo a later change.
-	BaseChangedAt uint64  `protobuf:"varint,7,opt,name=base_changed_at,json=baseChangedAt,proto3" json:"base_changed_at,omitempty"`
-	ExternalId    *string `protobuf:"bytes,160,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"` // Added in version 4.
+	BaseChangedAt uint64       `protobuf:"varint,7,opt,name=base_changed_at,json=baseChangedAt,proto3" json:"base_changed_at,omitempty"`
+	ExternalId    *string      `protobuf:"bytes,160,opt,name=external_id,json=externalId,proto3,oneof" json:"external_id,omitempty"` // Added in version 4.
+	Profile       *UserProfile `protobuf:"bytes,190,opt,name=profile,proto3" json:"profile,omitempty"`                               // Added in version 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UserUpdate) Reset() {
 	*x = UserUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2158,7 @@ func (x *UserUpdate) String() string {
 func (*UserUpdate) ProtoMessage() {}
 
 func (x *UserUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2171,7 @@ func (x *UserUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserUpdate.ProtoReflect.Descriptor instead.
 func (*UserUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UserUpdate) GetName() string {
@@ -2160,6 +2230,13 @@ func (x *UserUpdate) GetExternalId() string {
 	return ""
 }
 
+func (x *UserUpdate) GetProfile() *UserProfile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Assigned by the state machine: 1, 2, 3 and so on.
@@ -2178,7 +2255,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2267,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2280,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditEvent) GetSeq() uint64 {
@@ -2314,7 +2391,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2403,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2416,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Command) GetRequestId() string {
@@ -2538,7 +2615,7 @@ type NamespaceReservation struct {
 
 func (x *NamespaceReservation) Reset() {
 	*x = NamespaceReservation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2627,7 @@ func (x *NamespaceReservation) String() string {
 func (*NamespaceReservation) ProtoMessage() {}
 
 func (x *NamespaceReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2640,7 @@ func (x *NamespaceReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReservation.ProtoReflect.Descriptor instead.
 func (*NamespaceReservation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NamespaceReservation) GetUser() string {
@@ -2606,7 +2683,7 @@ type DailyUsage struct {
 
 func (x *DailyUsage) Reset() {
 	*x = DailyUsage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2695,7 @@ func (x *DailyUsage) String() string {
 func (*DailyUsage) ProtoMessage() {}
 
 func (x *DailyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2708,7 @@ func (x *DailyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyUsage.ProtoReflect.Descriptor instead.
 func (*DailyUsage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DailyUsage) GetDay() int64 {
@@ -2667,7 +2744,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2756,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2769,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Receipt) GetUnixMs() int64 {
@@ -2738,7 +2815,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2827,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2840,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 // Position is the state that a node has cached.
@@ -2781,7 +2858,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2870,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2883,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Position) GetHistoryId() string {
@@ -2847,7 +2924,7 @@ type AccountConfirmation struct {
 
 func (x *AccountConfirmation) Reset() {
 	*x = AccountConfirmation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2936,7 @@ func (x *AccountConfirmation) String() string {
 func (*AccountConfirmation) ProtoMessage() {}
 
 func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2949,7 @@ func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountConfirmation.ProtoReflect.Descriptor instead.
 func (*AccountConfirmation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccountConfirmation) GetNodeId() string {
@@ -2898,7 +2975,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +2987,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3000,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Changes) GetHistoryId() string {
@@ -3008,7 +3085,7 @@ type NodeStats struct {
 
 func (x *NodeStats) Reset() {
 	*x = NodeStats{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3097,7 @@ func (x *NodeStats) String() string {
 func (*NodeStats) ProtoMessage() {}
 
 func (x *NodeStats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3110,7 @@ func (x *NodeStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStats.ProtoReflect.Descriptor instead.
 func (*NodeStats) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStats) GetUsedBytes() uint64 {
@@ -3224,7 +3301,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3313,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3326,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -3295,7 +3372,7 @@ type DiskState struct {
 
 func (x *DiskState) Reset() {
 	*x = DiskState{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3384,7 @@ func (x *DiskState) String() string {
 func (*DiskState) ProtoMessage() {}
 
 func (x *DiskState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3397,7 @@ func (x *DiskState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskState.ProtoReflect.Descriptor instead.
 func (*DiskState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DiskState) GetId() uint64 {
@@ -3354,7 +3431,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3443,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3456,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProbeRequest) GetNodeId() string {
@@ -3399,7 +3476,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3488,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3501,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProbeResult) GetFailure() string {
@@ -3445,7 +3522,7 @@ type VerifiedPartition struct {
 
 func (x *VerifiedPartition) Reset() {
 	*x = VerifiedPartition{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3534,7 @@ func (x *VerifiedPartition) String() string {
 func (*VerifiedPartition) ProtoMessage() {}
 
 func (x *VerifiedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3547,7 @@ func (x *VerifiedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedPartition.ProtoReflect.Descriptor instead.
 func (*VerifiedPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VerifiedPartition) GetPartition() uint32 {
@@ -3501,7 +3578,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3590,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3603,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PartitionReport) GetPartition() uint32 {
@@ -3568,7 +3645,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3657,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3670,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReportBatch) GetNodeId() string {
@@ -3630,7 +3707,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3719,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3732,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -3700,7 +3777,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3789,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3802,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeReport) GetStats() *NodeStats {
@@ -3769,7 +3846,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3858,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3871,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeReports) GetByNode() map[string]*NodeReport {
@@ -3859,7 +3936,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3948,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3961,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MapUpdate) GetUpdate() isMapUpdate_Update {
@@ -4230,7 +4307,7 @@ type GroupMove struct {
 
 func (x *GroupMove) Reset() {
 	*x = GroupMove{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4319,7 @@ func (x *GroupMove) String() string {
 func (*GroupMove) ProtoMessage() {}
 
 func (x *GroupMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4332,7 @@ func (x *GroupMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMove.ProtoReflect.Descriptor instead.
 func (*GroupMove) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GroupMove) GetGroup() uint32 {
@@ -4291,7 +4368,7 @@ type IsolateRequest struct {
 
 func (x *IsolateRequest) Reset() {
 	*x = IsolateRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4380,7 @@ func (x *IsolateRequest) String() string {
 func (*IsolateRequest) ProtoMessage() {}
 
 func (x *IsolateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4393,7 @@ func (x *IsolateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IsolateRequest.ProtoReflect.Descriptor instead.
 func (*IsolateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *IsolateRequest) GetNamespace() uint64 {
@@ -4344,7 +4421,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4433,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4446,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PartitionList) GetPartitions() []uint32 {
@@ -4398,7 +4475,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4410,7 +4487,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4423,7 +4500,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LossReport) GetSummary() *LossSummary {
@@ -4457,7 +4534,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4546,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4559,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -4502,7 +4579,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4514,7 +4591,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4527,7 +4604,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -4556,7 +4633,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4568,7 +4645,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4581,7 +4658,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -4615,7 +4692,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4704,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4717,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -4668,7 +4745,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4757,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4770,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -4741,7 +4818,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4753,7 +4830,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4766,7 +4843,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -4878,7 +4955,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +4967,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +4980,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -4991,7 +5068,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +5080,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +5093,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{54}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -5064,7 +5141,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5153,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5166,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{55}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -5231,7 +5308,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\bdelta_id\x18\x01 \x01(\x06R\adeltaId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x97\x04\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xd0\x04\n" +
 	"\x04User\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x12\n" +
@@ -5252,7 +5329,16 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\xa0\x01 \x03(\x06R\bgroupIds\x12,\n" +
 	"\x12group_join_unix_ms\x18\xa1\x01 \x03(\x03R\x0fgroupJoinUnixMs\x12 \n" +
 	"\vexternal_id\x18\xa2\x01 \x01(\tR\n" +
-	"externalId\"@\n" +
+	"externalId\x127\n" +
+	"\aprofile\x18\xbe\x01 \x01(\v2\x1c.tessera.control.UserProfileR\aprofile\"n\n" +
+	"\vUserProfile\x12 \n" +
+	"\fsign_in_name\x18\x01 \x01(\tR\n" +
+	"signInName\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\fR\n" +
+	"attributes\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"@\n" +
 	"\fOIDCIdentity\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"\xa9\x02\n" +
@@ -5320,7 +5406,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
 	"\achanges\x18\x03 \x03(\v2\x1e.tessera.control.AccountChangeR\achanges\x12\x19\n" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12'\n" +
-	"\x0fdeleted_version\x18\x05 \x01(\x04R\x0edeletedVersion\"\x80\x03\n" +
+	"\x0fdeleted_version\x18\x05 \x01(\x04R\x0edeletedVersion\"\xb9\x03\n" +
 	"\n" +
 	"UserUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
@@ -5332,7 +5418,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x10promoted_unix_ms\x18\x06 \x01(\x03R\x0epromotedUnixMs\x12&\n" +
 	"\x0fbase_changed_at\x18\a \x01(\x04R\rbaseChangedAt\x12%\n" +
 	"\vexternal_id\x18\xa0\x01 \x01(\tH\x02R\n" +
-	"externalId\x88\x01\x01B\x13\n" +
+	"externalId\x88\x01\x01\x127\n" +
+	"\aprofile\x18\xbe\x01 \x01(\v2\x1c.tessera.control.UserProfileR\aprofileB\x13\n" +
 	"\x11_is_administratorB\x0e\n" +
 	"\f_is_disabledB\x0e\n" +
 	"\f_external_id\"\xc0\x01\n" +
@@ -5628,7 +5715,7 @@ func file_internal_cluster_control_controlpb_control_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),              // 0: tessera.control.Cluster
 	(*Split)(nil),                // 1: tessera.control.Split
@@ -5642,60 +5729,61 @@ var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*MapDelta)(nil),             // 9: tessera.control.MapDelta
 	(*DeltaFragment)(nil),        // 10: tessera.control.DeltaFragment
 	(*User)(nil),                 // 11: tessera.control.User
-	(*OIDCIdentity)(nil),         // 12: tessera.control.OIDCIdentity
-	(*Device)(nil),               // 13: tessera.control.Device
-	(*Invitation)(nil),           // 14: tessera.control.Invitation
-	(*ShareLink)(nil),            // 15: tessera.control.ShareLink
-	(*ShareLinkList)(nil),        // 16: tessera.control.ShareLinkList
-	(*RevokedGrant)(nil),         // 17: tessera.control.RevokedGrant
-	(*RevokedGrantList)(nil),     // 18: tessera.control.RevokedGrantList
-	(*AccountChange)(nil),        // 19: tessera.control.AccountChange
-	(*AccountDelta)(nil),         // 20: tessera.control.AccountDelta
-	(*UserUpdate)(nil),           // 21: tessera.control.UserUpdate
-	(*AuditEvent)(nil),           // 22: tessera.control.AuditEvent
-	(*Command)(nil),              // 23: tessera.control.Command
-	(*NamespaceReservation)(nil), // 24: tessera.control.NamespaceReservation
-	(*DailyUsage)(nil),           // 25: tessera.control.DailyUsage
-	(*Receipt)(nil),              // 26: tessera.control.Receipt
-	(*Empty)(nil),                // 27: tessera.control.Empty
-	(*Position)(nil),             // 28: tessera.control.Position
-	(*AccountConfirmation)(nil),  // 29: tessera.control.AccountConfirmation
-	(*Changes)(nil),              // 30: tessera.control.Changes
-	(*NodeStats)(nil),            // 31: tessera.control.NodeStats
-	(*ShardLoad)(nil),            // 32: tessera.control.ShardLoad
-	(*DiskState)(nil),            // 33: tessera.control.DiskState
-	(*ProbeRequest)(nil),         // 34: tessera.control.ProbeRequest
-	(*ProbeResult)(nil),          // 35: tessera.control.ProbeResult
-	(*VerifiedPartition)(nil),    // 36: tessera.control.VerifiedPartition
-	(*PartitionReport)(nil),      // 37: tessera.control.PartitionReport
-	(*ReportBatch)(nil),          // 38: tessera.control.ReportBatch
-	(*Heartbeat)(nil),            // 39: tessera.control.Heartbeat
-	(*NodeReport)(nil),           // 40: tessera.control.NodeReport
-	(*NodeReports)(nil),          // 41: tessera.control.NodeReports
-	(*MapUpdate)(nil),            // 42: tessera.control.MapUpdate
-	(*GroupMove)(nil),            // 43: tessera.control.GroupMove
-	(*IsolateRequest)(nil),       // 44: tessera.control.IsolateRequest
-	(*PartitionList)(nil),        // 45: tessera.control.PartitionList
-	(*LossReport)(nil),           // 46: tessera.control.LossReport
-	(*SettingsUpdate)(nil),       // 47: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),          // 48: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),         // 49: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),           // 50: tessera.control.AuditQuery
-	(*AuditPage)(nil),            // 51: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),        // 52: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),           // 53: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil),  // 54: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),   // 55: tessera.control.ForceRecoverResult
-	nil,                          // 56: tessera.control.NodeStats.SlowNodesEntry
-	nil,                          // 57: tessera.control.NodeReports.ByNodeEntry
-	nil,                          // 58: tessera.control.SettingsUpdate.ValuesEntry
-	nil,                          // 59: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	(*UserGroup)(nil),            // 60: tessera.control.UserGroup
-	(*Job)(nil),                  // 61: tessera.control.Job
-	(*GroupChange)(nil),          // 62: tessera.control.GroupChange
-	(*DeviceUseList)(nil),        // 63: tessera.control.DeviceUseList
-	(*GroupEpoch)(nil),           // 64: tessera.control.GroupEpoch
-	(*HistoryCounters)(nil),      // 65: tessera.control.HistoryCounters
+	(*UserProfile)(nil),          // 12: tessera.control.UserProfile
+	(*OIDCIdentity)(nil),         // 13: tessera.control.OIDCIdentity
+	(*Device)(nil),               // 14: tessera.control.Device
+	(*Invitation)(nil),           // 15: tessera.control.Invitation
+	(*ShareLink)(nil),            // 16: tessera.control.ShareLink
+	(*ShareLinkList)(nil),        // 17: tessera.control.ShareLinkList
+	(*RevokedGrant)(nil),         // 18: tessera.control.RevokedGrant
+	(*RevokedGrantList)(nil),     // 19: tessera.control.RevokedGrantList
+	(*AccountChange)(nil),        // 20: tessera.control.AccountChange
+	(*AccountDelta)(nil),         // 21: tessera.control.AccountDelta
+	(*UserUpdate)(nil),           // 22: tessera.control.UserUpdate
+	(*AuditEvent)(nil),           // 23: tessera.control.AuditEvent
+	(*Command)(nil),              // 24: tessera.control.Command
+	(*NamespaceReservation)(nil), // 25: tessera.control.NamespaceReservation
+	(*DailyUsage)(nil),           // 26: tessera.control.DailyUsage
+	(*Receipt)(nil),              // 27: tessera.control.Receipt
+	(*Empty)(nil),                // 28: tessera.control.Empty
+	(*Position)(nil),             // 29: tessera.control.Position
+	(*AccountConfirmation)(nil),  // 30: tessera.control.AccountConfirmation
+	(*Changes)(nil),              // 31: tessera.control.Changes
+	(*NodeStats)(nil),            // 32: tessera.control.NodeStats
+	(*ShardLoad)(nil),            // 33: tessera.control.ShardLoad
+	(*DiskState)(nil),            // 34: tessera.control.DiskState
+	(*ProbeRequest)(nil),         // 35: tessera.control.ProbeRequest
+	(*ProbeResult)(nil),          // 36: tessera.control.ProbeResult
+	(*VerifiedPartition)(nil),    // 37: tessera.control.VerifiedPartition
+	(*PartitionReport)(nil),      // 38: tessera.control.PartitionReport
+	(*ReportBatch)(nil),          // 39: tessera.control.ReportBatch
+	(*Heartbeat)(nil),            // 40: tessera.control.Heartbeat
+	(*NodeReport)(nil),           // 41: tessera.control.NodeReport
+	(*NodeReports)(nil),          // 42: tessera.control.NodeReports
+	(*MapUpdate)(nil),            // 43: tessera.control.MapUpdate
+	(*GroupMove)(nil),            // 44: tessera.control.GroupMove
+	(*IsolateRequest)(nil),       // 45: tessera.control.IsolateRequest
+	(*PartitionList)(nil),        // 46: tessera.control.PartitionList
+	(*LossReport)(nil),           // 47: tessera.control.LossReport
+	(*SettingsUpdate)(nil),       // 48: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),          // 49: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),         // 50: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),           // 51: tessera.control.AuditQuery
+	(*AuditPage)(nil),            // 52: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),        // 53: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),           // 54: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil),  // 55: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),   // 56: tessera.control.ForceRecoverResult
+	nil,                          // 57: tessera.control.NodeStats.SlowNodesEntry
+	nil,                          // 58: tessera.control.NodeReports.ByNodeEntry
+	nil,                          // 59: tessera.control.SettingsUpdate.ValuesEntry
+	nil,                          // 60: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	(*UserGroup)(nil),            // 61: tessera.control.UserGroup
+	(*Job)(nil),                  // 62: tessera.control.Job
+	(*GroupChange)(nil),          // 63: tessera.control.GroupChange
+	(*DeviceUseList)(nil),        // 64: tessera.control.DeviceUseList
+	(*GroupEpoch)(nil),           // 65: tessera.control.GroupEpoch
+	(*HistoryCounters)(nil),      // 66: tessera.control.HistoryCounters
 }
 var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	5,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -5708,74 +5796,76 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	0,  // 7: tessera.control.MapDelta.cluster:type_name -> tessera.control.Cluster
 	7,  // 8: tessera.control.MapDelta.nodes:type_name -> tessera.control.Node
 	8,  // 9: tessera.control.MapDelta.partitions:type_name -> tessera.control.Partition
-	12, // 10: tessera.control.User.oidc_identity:type_name -> tessera.control.OIDCIdentity
-	15, // 11: tessera.control.ShareLinkList.links:type_name -> tessera.control.ShareLink
-	17, // 12: tessera.control.RevokedGrantList.grants:type_name -> tessera.control.RevokedGrant
-	11, // 13: tessera.control.AccountChange.user:type_name -> tessera.control.User
-	13, // 14: tessera.control.AccountChange.device:type_name -> tessera.control.Device
-	60, // 15: tessera.control.AccountChange.group:type_name -> tessera.control.UserGroup
-	19, // 16: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
-	9,  // 17: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
-	11, // 18: tessera.control.Command.create_user:type_name -> tessera.control.User
-	21, // 19: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
-	13, // 20: tessera.control.Command.create_device:type_name -> tessera.control.Device
-	13, // 21: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
-	14, // 22: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
-	15, // 23: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
-	15, // 24: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
-	22, // 25: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
-	22, // 26: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
-	12, // 27: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
-	15, // 28: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
-	24, // 29: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
-	10, // 30: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
-	61, // 31: tessera.control.Command.start_job:type_name -> tessera.control.Job
-	61, // 32: tessera.control.Command.update_job:type_name -> tessera.control.Job
-	17, // 33: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
-	62, // 34: tessera.control.Command.change_group:type_name -> tessera.control.GroupChange
-	63, // 35: tessera.control.Command.record_device_uses:type_name -> tessera.control.DeviceUseList
-	15, // 36: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
-	9,  // 37: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
-	20, // 38: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	33, // 39: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
-	56, // 40: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
-	32, // 41: tessera.control.NodeStats.shard_loads:type_name -> tessera.control.ShardLoad
-	37, // 42: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
-	7,  // 43: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	28, // 44: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	31, // 45: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	31, // 46: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	57, // 47: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	47, // 48: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	48, // 49: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	49, // 50: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	27, // 51: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	38, // 52: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	45, // 53: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
-	46, // 54: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
-	36, // 55: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
-	27, // 56: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	64, // 57: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
-	1,  // 58: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
-	1,  // 59: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
-	43, // 60: tessera.control.MapUpdate.group_move:type_name -> tessera.control.GroupMove
-	6,  // 61: tessera.control.MapUpdate.child_placement:type_name -> tessera.control.Group
-	65, // 62: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	22, // 63: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	6,  // 64: tessera.control.GroupMove.former:type_name -> tessera.control.Group
-	6,  // 65: tessera.control.GroupMove.next:type_name -> tessera.control.Group
-	22, // 66: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
-	4,  // 67: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	58, // 68: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	22, // 69: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	52, // 70: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	59, // 71: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	40, // 72: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	13, // 10: tessera.control.User.oidc_identity:type_name -> tessera.control.OIDCIdentity
+	12, // 11: tessera.control.User.profile:type_name -> tessera.control.UserProfile
+	16, // 12: tessera.control.ShareLinkList.links:type_name -> tessera.control.ShareLink
+	18, // 13: tessera.control.RevokedGrantList.grants:type_name -> tessera.control.RevokedGrant
+	11, // 14: tessera.control.AccountChange.user:type_name -> tessera.control.User
+	14, // 15: tessera.control.AccountChange.device:type_name -> tessera.control.Device
+	61, // 16: tessera.control.AccountChange.group:type_name -> tessera.control.UserGroup
+	20, // 17: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
+	12, // 18: tessera.control.UserUpdate.profile:type_name -> tessera.control.UserProfile
+	9,  // 19: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
+	11, // 20: tessera.control.Command.create_user:type_name -> tessera.control.User
+	22, // 21: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
+	14, // 22: tessera.control.Command.create_device:type_name -> tessera.control.Device
+	14, // 23: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
+	15, // 24: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
+	16, // 25: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
+	16, // 26: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
+	23, // 27: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
+	23, // 28: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
+	13, // 29: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
+	16, // 30: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
+	25, // 31: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
+	10, // 32: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
+	62, // 33: tessera.control.Command.start_job:type_name -> tessera.control.Job
+	62, // 34: tessera.control.Command.update_job:type_name -> tessera.control.Job
+	18, // 35: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
+	63, // 36: tessera.control.Command.change_group:type_name -> tessera.control.GroupChange
+	64, // 37: tessera.control.Command.record_device_uses:type_name -> tessera.control.DeviceUseList
+	16, // 38: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
+	9,  // 39: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
+	21, // 40: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
+	34, // 41: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
+	57, // 42: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
+	33, // 43: tessera.control.NodeStats.shard_loads:type_name -> tessera.control.ShardLoad
+	38, // 44: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	7,  // 45: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
+	29, // 46: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	32, // 47: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	32, // 48: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	58, // 49: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	48, // 50: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	49, // 51: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	50, // 52: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	28, // 53: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	39, // 54: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	46, // 55: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
+	47, // 56: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
+	37, // 57: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
+	28, // 58: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
+	65, // 59: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	1,  // 60: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
+	1,  // 61: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
+	44, // 62: tessera.control.MapUpdate.group_move:type_name -> tessera.control.GroupMove
+	6,  // 63: tessera.control.MapUpdate.child_placement:type_name -> tessera.control.Group
+	66, // 64: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	23, // 65: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	6,  // 66: tessera.control.GroupMove.former:type_name -> tessera.control.Group
+	6,  // 67: tessera.control.GroupMove.next:type_name -> tessera.control.Group
+	23, // 68: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
+	4,  // 69: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	59, // 70: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	23, // 71: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	53, // 72: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	60, // 73: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	41, // 74: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -5786,9 +5876,9 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 	file_internal_cluster_control_controlpb_job_proto_init()
 	file_internal_cluster_control_controlpb_recovery_proto_init()
 	file_internal_cluster_control_controlpb_user_groups_proto_init()
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[42].OneofWrappers = []any{
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[43].OneofWrappers = []any{
 		(*MapUpdate_Settings)(nil),
 		(*MapUpdate_Drain)(nil),
 		(*MapUpdate_Remove)(nil),
@@ -5809,14 +5899,14 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_MinShardCount)(nil),
 		(*MapUpdate_GroupMove)(nil),
 	}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[53].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_controlpb_control_proto_rawDesc), len(file_internal_cluster_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
