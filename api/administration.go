@@ -19,6 +19,8 @@ type NamespaceSummary struct {
 	// Owners has at most three owners.
 	Owners     []string `json:"owners"`
 	IsArchived bool     `json:"archived"`
+	// IsHome reports that the namespace belongs to the user whose name it has.
+	IsHome bool `json:"home,omitempty"`
 	// QuotaBytes is 0 without a quota.
 	QuotaBytes int64 `json:"quota_bytes"`
 	// StoredBytes is the usage to which a quota applies. It is nil if the namespace has never had one.

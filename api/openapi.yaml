@@ -3560,6 +3560,7 @@ components:
         member_count: {type: integer}
         owners: {type: array, description: At most three owners., items: {type: string}}
         archived: {type: boolean}
+        home: {type: boolean, description: The namespace belongs to the user whose name it has.}
         quota_bytes: {type: integer, format: int64, description: 0 without a quota.}
         stored_bytes: {type: integer, format: int64, description: The usage to which a quota applies. Absent if the namespace has never had one.}
     NamespaceSummaryPage:

@@ -98,6 +98,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [Revocation at a partitioned gateway](revocation.md). **Partly superseded** by [revocation-outbox](revocation-outbox.md).
 - [Deleting revoked devices](revoked-device-retention.md)
 - [What a purge left readable](purge-visibility.md)
+- [Usage and quotas](usage-and-quotas.md)
+- [Purging superseded versions](purge-of-superseded-versions.md)
+- [Administering every namespace](namespace-administration.md)
 - [Audit outbox](audit-outbox.md)
 - [Strict input, and the cost of a refused request](strict-input.md)
 - [Revocations that outlast a restore](revocation-outbox.md)

@@ -70,7 +70,7 @@ type scenario func(t *testing.T, ana, ben *device)
 func TestDrive(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	for _, scenarios := range []map[string]scenario{fileScenarios, moveScenarios, programScenarios, lifecycleScenarios, accessScenarios, cacheScenarios, triggerScenarios} {
+	for _, scenarios := range []map[string]scenario{fileScenarios, moveScenarios, programScenarios, lifecycleScenarios, accessScenarios, administrationScenarios, cacheScenarios, triggerScenarios} {
 		for name, run := range scenarios {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

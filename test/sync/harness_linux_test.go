@@ -29,7 +29,7 @@ type scenario func(t *testing.T, ana, ben *device)
 
 func TestSyncProcess(t *testing.T) {
 	cluster := testcluster.Start(t, localcluster.Options{Settings: map[string]string{"purge.enabled": "true"}})
-	for _, scenarios := range []map[string]scenario{commandScenarios, detectionScenarios, volumeScenarios, absenceScenarios, holdScenarios, attributeScenarios, programScenarios, baseScenarios, groupScenarios, usageScenarios, permissionScenarios, selectionScenarios, companionScenarios, replacedVolumeScenarios, hiddenWriteScenarios, encryptionScenarios, waitingScenarios, omissionScenarios, importScenarios} {
+	for _, scenarios := range []map[string]scenario{commandScenarios, detectionScenarios, volumeScenarios, absenceScenarios, holdScenarios, attributeScenarios, programScenarios, baseScenarios, groupScenarios, usageScenarios, permissionScenarios, selectionScenarios, companionScenarios, replacedVolumeScenarios, hiddenWriteScenarios, encryptionScenarios, waitingScenarios, omissionScenarios, importScenarios, administrationScenarios} {
 		for name, run := range scenarios {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

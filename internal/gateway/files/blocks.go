@@ -76,6 +76,9 @@ func (s *Service) writeBlocks(ctx context.Context, request Request, blocks []cha
 	if err := s.chargeUploadLink(ctx, request, blocks); err != nil {
 		return 0, err
 	}
+	if err := s.chargeUpload(ctx, request, blocks); err != nil {
+		return 0, err
+	}
 	size := sumBlockSizes(blocks)
 	if size <= UnreservedBytes && workclass.FromContext(ctx) == workclass.Interactive {
 		s.smallWrites.RecordStart(time.Since(s.startTime))

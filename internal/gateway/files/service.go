@@ -81,6 +81,7 @@ type Service struct {
 	pages   *pageCache
 	buffers *admission.Budget
 	editors *editorCache
+	ledgers *uploadLedgers
 	losses  lossReporter
 	metrics *metrics
 	// verifications holds the progress of running and interrupted requests.
@@ -99,7 +100,7 @@ func NewService(runtime *node.Runtime, controlClient Control, shards *shard.Clie
 	// A gateway's own request rate is no measure of load, because gateways are added with devices.
 	s.blocks.SetPollInterval(func() time.Duration { return shards.GetRoundInterval() / pollsPerRound })
 	s.cache = blockcache.New(s.blocks, func() int64 { return cacheSize.Get(runtime.Settings) })
-	s.pages = newPageCache()
+	s.pages, s.ledgers = newPageCache(), newUploadLedgers()
 	s.metrics = registerMetrics(runtime.Metrics, s.cache)
 	controlClient.AddStatsSource(newSaveLatencySource(s.metrics.saveDuration))
 	return s

@@ -117,7 +117,7 @@ func runMeasuredLoop(b *testing.B, itemCount int, step func()) {
 // BenchmarkCommit measures one replica's cost per commit, over the files of workloads/rename.json.
 func BenchmarkCommit(b *testing.B) {
 	const namespaceCount, fileCount, batchLength = 1000, 100, 10
-	for _, kind := range []string{"rename", "overwrite", "create"} {
+	for _, kind := range []string{"rename", "overwrite", "create", "quota"} {
 		b.Run(kind, func(b *testing.B) {
 			n := newBenchmarkNode(b, namespaceCount)
 			random := rand.New(n.random)
@@ -128,7 +128,9 @@ func BenchmarkCommit(b *testing.B) {
 					names[namespace][file], revisions[namespace][file] = random.Uint64(), 1
 					saves = append(saves, n.newSave(fmt.Sprint("d/", names[namespace][file]), 0))
 				}
-				n.applyBatch(n.newCommit(namespace, saves...))
+				if n.applyBatch(n.newCommit(namespace, saves...)); kind == "quota" {
+					n.applyBatch(&journalpb.Command{Namespace: uint64(namespace), IsAdministrator: true, Action: &journalpb.Command_CountUsage{CountUsage: &journalpb.CountUsage{}}})
+				}
 			}
 			runMeasuredLoop(b, batchLength, func() {
 				var commands [batchLength]*journalpb.Command
@@ -140,7 +142,7 @@ func BenchmarkCommit(b *testing.B) {
 					case "rename":
 						names[namespace][file] = random.Uint64()
 						commands[index] = n.newCommit(namespace, newMove(path, base, fmt.Sprint("d/", names[namespace][file])))
-					case "overwrite":
+					case "overwrite", "quota": // The second counts the usage.
 						commands[index] = n.newCommit(namespace, n.newSave(path, base))
 					default:
 						commands[index] = n.newCommit(namespace, n.newSave(fmt.Sprint("d/", random.Uint64()), 0))

@@ -30,6 +30,7 @@ func decodeSummary(compact *journalpb.NamespaceSummary) api.NamespaceSummary {
 		ID: api.NamespaceID(compact.Namespace), Name: compact.Name, Seq: api.Seq(compact.Seq), MemberCount: int(compact.MemberCount),
 		Owners: append([]string{}, compact.Owners...), IsArchived: compact.IsArchived, QuotaBytes: compact.Accounting.GetQuotaBytes(),
 	}
+	summary.IsHome = api.DeriveHomeNamespaceID(summary.Name) == summary.ID
 	if compact.TimeUnixNano != 0 {
 		summary.ChangedAt = time.Unix(0, compact.TimeUnixNano).UTC()
 	}

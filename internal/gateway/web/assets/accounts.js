@@ -4,6 +4,7 @@ import {formatURL, formatUserURL, sendRequest, session} from './api.js';
 import {openConfirmation, openForm, showSecretLink} from './dialogs.js';
 import {createBadge, createButton, createElement, createField, createHeading, createRow, createToolbar} from './dom.js';
 import {formatTime} from './format.js';
+import {createListFilter} from './list-filter.js';
 import {createTable} from './table.js';
 
 async function showInvitation(user) {
@@ -33,11 +34,11 @@ export function createDevicesView([user = session.identity.user]) {
   return {content: [toolbar, table.element], refresh: table.refresh};
 }
 
-async function listUsers(count) {
+async function listUsers(count, query) {
   const items = [];
   let page;
   do {
-    page = await sendRequest('GET', formatURL('/v1/users', {limit: count - items.length, after: items.at(-1)?.name}));
+    page = await sendRequest('GET', formatURL('/v1/users', {query, limit: count - items.length, after: items.at(-1)?.name}));
     items.push(...page.users);
   } while (page.has_more && items.length < count);
   return {items, hasMore: page.has_more};
@@ -47,9 +48,11 @@ export function createUsersView() {
   const createUpdateButton = (user, label, message, update) => createButton(label,
     () => openConfirmation(`${label} ${user.name}?`, message, label, () => sendRequest('PATCH', formatUserURL(user.name), update).then(table.refresh)),
     '', {'aria-label': `${label} ${user.name}`});
+  const filter = createListFilter('Search by name', () => table.refresh());
   const table = createTable({
     headings: ['Name', 'Created', ''],
-    load: listUsers,
+    emptyText: 'No user matches.',
+    load: (count) => listUsers(count, filter.getText()),
     getID: (user) => user.name,
     renderCells: (user) => [
       createRow(
@@ -58,6 +61,7 @@ export function createUsersView() {
         user.is_disabled && createBadge('Disabled', 'error')),
       formatTime(user.created_at),
       createRow(
+        createElement('a.button', {href: `#/namespaces/of/${encodeURIComponent(user.name)}`, 'aria-label': `Namespaces of ${user.name}`}, 'Namespaces'),
         !user.is_disabled && createButton('Invite', () => showInvitation(user.name), '', {'aria-label': `Invite ${user.name}`}),
         user.is_administrator
           ? createUpdateButton(user, 'Demote', 'They become an ordinary user.', {is_administrator: false})
@@ -69,5 +73,5 @@ export function createUsersView() {
   });
   const openCreationForm = () => openForm('New user', [createField('Name (with single sign-on, usually the email address)', 'name')], 'Create',
     (user) => sendRequest('POST', '/v1/users', user).then(table.refresh));
-  return {content: [createToolbar(createHeading('Users'), createButton('New user', openCreationForm, 'primary')), table.element], refresh: table.refresh};
+  return {content: [createToolbar(createHeading('Users'), createButton('New user', openCreationForm, 'primary')), filter.element, table.element], refresh: table.refresh};
 }

@@ -33,7 +33,7 @@ function createHistoryTable({namespace, canEdit}, file, commitAndClose, showRevi
     emptyText: 'No revisions.',
     load: (count) => readListing(count, (paging) => readNamespace(namespace, 'history', {file_id: file.file_id, ...paging})),
     renderCells(past) {
-      const hasContent = past.kind === 'file' && !['delete', 'purge'].includes(past.op);
+      const hasContent = past.kind === 'file' && !['delete', 'purge'].includes(past.op) && !past.content_purged;
       async function restoreRevision() {
         const companionOperations = await planCompanionRestore(namespace, file, past);
         const hasCurrentContent = past.content_id === file.content_id && past.executable === file.executable;
@@ -47,7 +47,7 @@ function createHistoryTable({namespace, canEdit}, file, commitAndClose, showRevi
         createDownloadLink(namespace, {...past, seq: past.revision}, false),
         canEdit && createButton('Restore', restoreRevision, '', {'aria-label': `Restore revision ${past.revision}`}),
       ];
-      return [`${past.revision} · ${LABEL_BY_OP[past.op] ?? past.op}`, hasContent && formatSize(past.size), formatTime(past.time), describeAuthor(past), createRow(actions)];
+      return [`${past.revision} · ${LABEL_BY_OP[past.op] ?? past.op}`, past.content_purged ? 'Purged' : hasContent && formatSize(past.size), formatTime(past.time), describeAuthor(past), createRow(actions)];
     },
   });
 }

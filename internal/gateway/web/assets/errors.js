@@ -9,6 +9,8 @@ const TRANSLATIONS = [
   ['conflict', /^file ID.*/s, 'The file or folder has been deleted or restored since it was shown, so nothing was done.'],
   ['not_found', /^file ID.*/s, 'The file or folder has been deleted.'],
   ['not_found', /^(".*") does not exist at seq \d+$/s, '$1 does not exist. It may have been moved or deleted.'],
+  ['quota_exceeded', /^the change does not fit.*/s, 'The namespace is full. An administrator can raise its quota, or purge old versions.'],
+  ['namespace_archived', /.*/s, 'The namespace is archived, and read-only until an owner unarchives it.'],
   ['history_mismatch', /.*/s, 'The server has been restored from a backup, so nothing was done. Reload the page and try again.'],
 ];
 

@@ -4,7 +4,9 @@
 // optional function that calls its argument whenever that data may have changed.
 
 import {createDevicesView, createUsersView} from './accounts.js';
+import {createAllNamespacesView} from './all-namespaces.js';
 import {sendRequest, session} from './api.js';
+import {createAuditView} from './audit.js';
 import {isStrayClick} from './clicks.js';
 import {createClusterView} from './cluster.js';
 import {openForm} from './dialogs.js';
@@ -22,7 +24,8 @@ import {pollWhileVisible} from './watch.js';
 const PUBLIC_PAGES = new Map([
   ['shared', requireLinkPassword(createSharedPage)], ['upload', requireLinkPassword(createUploadPage)], ['invitation', createInvitationPage], ['sign-in-failed', createSignInPage],
 ]);
-const VIEWS = new Map([['search', createSearchView], ['devices', createDevicesView], ['users', createUsersView], ['cluster', createClusterView]]);
+const VIEWS = new Map([['search', createSearchView], ['devices', createDevicesView], ['users', createUsersView], ['cluster', createClusterView],
+  ['namespaces', createAllNamespacesView], ['audit', createAuditView]]);
 
 // A list of namespaces reads every shard.
 const SIDEBAR_POLL_INTERVAL_MS = 30_000;
@@ -46,7 +49,8 @@ function createSidebar(namespaces, currentRoute, signal) {
     createElement('h2', {}, 'Namespaces'),
     namespaceLinks,
     createButton('+ New namespace', () => openForm('New namespace', [createField('Name', 'name')], 'Create', createNamespace)),
-    session.identity.administrator && [createElement('h2', {}, 'Administration'), createLink('cluster', 'Cluster'), createLink('users', 'Users')],
+    session.identity.administrator && [createElement('h2', {}, 'Administration'), createLink('cluster', 'Cluster'), createLink('users', 'Users'),
+      createLink('namespaces', 'All namespaces'), createLink('audit', 'Audit log')],
     createElement('h2', {}, `Signed in as ${session.identity.user}`),
     createLink('devices', 'Devices'),
     createButton('Sign out', () => sendRequest('DELETE', '/v1/session').then(() => location.replace('/')))));

@@ -1,12 +1,13 @@
 import {createConflictsView} from './conflicts.js';
 import {createDeletedView} from './deleted.js';
-import {createElement, createHeading, createToolbar} from './dom.js';
+import {createBadge, createElement, createHeading, createToolbar} from './dom.js';
 import {createFilesView} from './files.js';
 import {joinPath} from './format.js';
 import {createLinksView} from './links.js';
 import {listConflicts} from './listings.js';
 import {createLocksView} from './locks.js';
 import {createMembersView} from './members.js';
+import {createSettingsView} from './namespace-settings.js';
 import {watchNamespace} from './watch.js';
 
 const TABS = [
@@ -16,11 +17,13 @@ const TABS = [
   {name: 'locks', label: 'Locks', createView: createLocksView},
   {name: 'links', label: 'Links', createView: createLinksView, requiresEditor: true, isOutsideJournal: true},
   {name: 'members', label: 'Members', createView: createMembersView, isOutsideJournal: true},
+  {name: 'settings', label: 'Settings', createView: createSettingsView, isOutsideJournal: true},
 ];
 
 export function createNamespaceView(namespace, [tabName, ...names], signal) {
-  const canEdit = namespace.role !== 'viewer';
-  const tabs = TABS.filter((tab) => canEdit || !tab.requiresEditor);
+  const isEditor = namespace.role !== 'viewer';
+  const canEdit = isEditor && !namespace.archived;
+  const tabs = TABS.filter((tab) => isEditor || !tab.requiresEditor);
   const currentTab = tabs.find((tab) => tab.name === tabName) ?? tabs[0];
   const target = tabName === 'entry' ? {path: '', fileID: names[0]} : {path: joinPath(...names)};
   let conflicts; // A promise of the current refresh.
@@ -40,8 +43,9 @@ export function createNamespaceView(namespace, [tabName, ...names], signal) {
     connection.textContent = isConnected ? 'Live' : 'Reconnecting';
     connection.classList.toggle('warning', !isConnected);
   }
+  const settingsLink = tabLinks.pop(); // A phone has no room for it among the tabs.
   return {
-    content: [createToolbar(createHeading(namespace.name), connection), createElement('nav.tabs', {'aria-label': 'Sections'}, tabLinks), ...view.content],
+    content: [createToolbar(createHeading(namespace.name), namespace.archived && createBadge('Archived', 'warning'), connection, settingsLink), createElement('nav.tabs', {'aria-label': 'Sections'}, tabLinks), ...view.content],
     refresh: () => Promise.all([countConflicts(), view.refresh()]),
     subscribe: (refresh) => watchNamespace(namespace, signal, refresh, setConnected, currentTab.isOutsideJournal),
   };

@@ -14,6 +14,9 @@ import {groupFiles} from './upload-groups.js';
 import {displayRow} from './upload-panel.js';
 
 const MAX_CONCURRENT_UPLOADS = 3;
+// An upload with one of these refusals is repeated at this interval, until it is saved or canceled.
+const TEMPORARY_REFUSALS = ['quota_exceeded', 'namespace_archived'];
+const REFUSAL_RETRY_INTERVAL_MS = 15_000;
 const BADGE_LABELS = {
   saved: 'Saved', identical: 'Already on the server', conflict: 'Saved as a conflict copy', locked: 'Saved as a conflict copy',
   skipped: 'Skipped', canceled: 'Canceled', unknown: 'Result unknown',
@@ -96,6 +99,7 @@ export function enqueueTask(label, task) {
   const finalOutcome = new Promise((resolve) => { resolveOutcome = resolve; });
   const controller = new AbortController();
   let isUnknown = false;
+  let retryTimer = 0;
   /** @type {Element | undefined} */
   let outageHint;
   const row = createElement('div', {onretry: scheduleTask, oncancel: cancelTask});
@@ -105,6 +109,7 @@ export function enqueueTask(label, task) {
 
   /** @param {keyof BADGE_LABELS} outcome */
   function finishTask(outcome) {
+    clearTimeout(retryTimer);
     const detail = outcome === 'locked' ? createHint('Another user has locked the file.') : undefined;
     renderRow([createBadge(BADGE_LABELS[outcome], outcome === 'saved' || outcome === 'identical' ? '' : 'warning')], detail);
     displayRow(row, outcome === 'locked' ? 'conflict' : outcome);
@@ -127,7 +132,9 @@ export function enqueueTask(label, task) {
         createButton('Retry', scheduleTask),
         createButton(isUnknown ? 'Dismiss' : 'Cancel', () => finishTask(isUnknown ? 'unknown' : 'canceled')),
       ];
-      renderRow(controls, createHint(describeError(/** @type {Error} */ (error))));
+      const isTemporary = TEMPORARY_REFUSALS.includes(/** @type {any} */ (error).code);
+      if (isTemporary) retryTimer = setTimeout(scheduleTask, REFUSAL_RETRY_INTERVAL_MS);
+      renderRow(controls, createHint(describeError(/** @type {Error} */ (error)) + (isTemporary ? ' The upload then continues by itself while this page is open.' : '')));
       displayRow(row, 'failed');
     }
   }
@@ -136,6 +143,7 @@ export function enqueueTask(label, task) {
     else controller.abort();
   }
   function scheduleTask() {
+    clearTimeout(retryTimer);
     renderRow([createButton('Cancel', cancelTask)], progress);
     displayRow(row, 'waiting');
     queue.add(runTask);

@@ -1,0 +1,79 @@
+// The usage of one namespace, and what its owners and administrators can change.
+
+import {readNamespace, sendRequest, session} from './api.js';
+import {openConfirmation, openForm} from './dialogs.js';
+import {createButton, createElement, createField, createHint, createRow, createSelect, showError} from './dom.js';
+import {formatSize} from './format.js';
+import {openPurgeForm} from './purge.js';
+
+const BYTES_BY_UNIT = {MB: 1e6, GB: 1e9, TB: 1e12};
+
+const reloadRoute = () => dispatchEvent(new Event('route-invalidated'));
+
+const createMetric = (title, byteCount, ...details) =>
+  createElement('section.card.stack', {}, createElement('h2.muted', {}, title), createElement('p.metric', {}, formatSize(byteCount)), details);
+
+const createUsageMetrics = ({file_count, current_bytes, historical_bytes, total_bytes, quota_bytes}) => [
+  createMetric('Current files', current_bytes, createHint(`in ${file_count.toLocaleString()} ${file_count === 1 ? 'file' : 'files'}`)),
+  createMetric('History', historical_bytes, createHint('in earlier versions and deleted files')),
+  createMetric('Total', total_bytes,
+    quota_bytes > 0 && createElement('progress', {value: total_bytes, max: quota_bytes, 'aria-label': 'Quota used'}),
+    createHint(quota_bytes > 0 ? `of a quota of ${formatSize(quota_bytes)}` : 'without a quota')),
+];
+
+/** Mirrors TransferNamespace in the Go SDK. */
+async function transferNamespace(namespace, user) {
+  const setMember = (name, body) => sendRequest('PUT', `/v1/namespaces/${namespace.id}/members/${encodeURIComponent(name)}`, body);
+  await setMember(user, {role: 'owner'});
+  const owners = (await readNamespace(namespace, 'members')).members.filter((member) => member.role === 'owner' && member.user && member.user !== user);
+  const isCaller = (member) => member.user === session.identity.user;
+  // The caller may need the role for the other changes.
+  for (const owner of owners.sort((left, right) => isCaller(left) - isCaller(right))) {
+    if (!(namespace.home && owner.user === namespace.name)) await setMember(owner.user, {role: 'editor', expected_role: 'owner'});
+  }
+}
+
+function createActions(summary, isOwner, onPurged) {
+  const {administrator} = session.identity;
+  const update = (fields) => sendRequest('PATCH', `/v1/namespaces/${summary.id}`, fields).then(reloadRoute);
+  const openRenameForm = () => openForm(`Rename ${summary.name}`, [
+    createField('Name', 'name', {value: summary.name}),
+    createHint('Synced folders and links keep working. The folder on each member\'s drive gets the new name.'),
+  ], 'Rename', update);
+  const confirmArchiving = () => openConfirmation(`Archive ${summary.name}?`,
+    'It becomes read-only for everyone until it is unarchived. Devices keep their unsent changes.', 'Archive', () => update({archived: true}));
+  const openTransferForm = () => openForm(`Hand over ${summary.name}`, [
+    createField('New owner', 'user'), createHint('The present owners become editors.'),
+  ], 'Hand over', ({user}) => transferNamespace(summary, user).then(reloadRoute));
+  const openQuotaForm = () => openForm(`Quota of ${summary.name}`, [
+    createField('Size', 'size', {type: 'number', min: 0.001, max: 1e6, step: 'any', required: false, value: summary.quota_bytes / BYTES_BY_UNIT.GB || ''}),
+    createElement('label', {}, 'Unit', createSelect({name: 'unit'}, Object.keys(BYTES_BY_UNIT).map((unit) => [unit, unit]), 'GB')),
+    createHint('It limits the total, history included. Leave the size empty for no quota.'),
+  ], 'Save', ({size, unit}) => update({quota_bytes: Math.round(size * BYTES_BY_UNIT[unit])}));
+  return [
+    (isOwner || administrator) && [
+      !summary.home && createButton('Rename', openRenameForm),
+      summary.archived ? createButton('Unarchive', () => update({archived: false})) : createButton('Archive', confirmArchiving),
+      createButton('Hand over', openTransferForm),
+    ],
+    administrator && [createButton('Set quota', openQuotaForm), createButton('Purge old versions', () => openPurgeForm(summary, onPurged), 'danger')],
+  ].flat().filter(Boolean);
+}
+
+/** A measurement reads every revision, so it runs once and does not delay the page. */
+export function createSettingsView({namespace}) {
+  const metrics = createElement('div.grid', {}, createHint('Measuring the usage…'));
+  const actions = createRow();
+  const measureUsage = () => readNamespace(namespace, 'usage')
+    .then((usage) => metrics.replaceChildren(...createUsageMetrics(usage)), showError);
+  let shownKey;
+  async function refresh() {
+    const summary = await readNamespace(namespace, 'summary');
+    const key = JSON.stringify([summary.name, summary.archived, summary.quota_bytes]);
+    if (key === shownKey) return;
+    shownKey = key;
+    actions.replaceChildren(...createActions(summary, namespace.role === 'owner', measureUsage));
+    measureUsage();
+  }
+  return {content: [metrics, actions], refresh};
+}

@@ -1,0 +1,39 @@
+# Purging superseded versions
+
+## The problem
+
+The only way to free space was to purge a whole file. A project of renders needs its current files and none of last year's overwritten ones.
+
+## What is erased
+
+The first design reused the tombstones of a purge. Reading their consumers ended it, before it was built:
+
+- A `purge` change tells a device to delete the file by its ID. A device that is a month behind, of this release or an earlier one, would delete a file that still exists.
+- A listing at an earlier seq omits purged revisions. `tessera restore` of a directory to that seq would then delete the current file, as one that did not exist yet.
+- Each tombstone rewrites a journal entry of up to 8 MiB.
+
+So only the references are released, and a flag makes opening, copying and restoring fail. The journal and the listings stay as they were.
+The cost is that sizes and hashes stay visible. The command frees space; to make a secret unreadable, purge the file.
+
+## What is kept
+
+- A move inherits its content without holding references, so the unit is a version: a save with the moves that follow it. The holder is purged last, so that a command can stop anywhere.
+- The age runs from the replacement. Measured from the save, a file from 2020 that was overwritten by mistake this morning would lose its only good version.
+- The last version of a deleted file was not superseded by anything, and stays.
+- Keeping the superseded side of a mark restores a whole package as of one seq. Keeping only the marked revision would leave that package incomplete, so all versions of that seq stay.
+
+## Through a restore
+
+| Revocation | Outcome |
+|---|---|
+| The directory and the cutoff | Tiny, but a file that was moved out of the directory after the backup would lose versions that were never purged |
+| One for each file | Exact, but a purge of 100,000 files would evict every earlier purge from the holders |
+| **The packed list of one command** | Chosen. About 8 bytes for each version, in a kind of its own |
+
+Two histories use the same revision numbers, so each element has 14 bits of its revision's time. The repetition checks every rule again, with the original cutoff:
+a version whose successor was lost in the restore is current again, and is kept, also after the new history has overwritten it.
+
+## Checks
+
+`TestUsageQuotasAndSupersededPurgesMatchModel` compares the plan with a naive model, and then asks the state machine to purge every revision, in random order. Only the planned ones may go.
+

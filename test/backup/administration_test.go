@@ -1,0 +1,50 @@
+package backup_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+)
+
+func TestSupersededPurgeAndQuotaHoldThroughASplitAndARestore(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t), t.Context()
+	f.requireExitCode(0, f.AdminToken, "cluster", "set", "purge.enabled=true")
+	var revision api.Seq
+	saveVersion := func(content string) error {
+		result, err := f.alice.WriteFile(ctx, f.namespace, "file", revision, []byte(content))
+		revision = max(revision, result.Revision)
+		return err
+	}
+	requireTotalBytes := func(expected int64) {
+		usage, err := f.Admin.MeasureUsage(ctx, f.namespace)
+		require.NoError(t, err)
+		summary, err := f.Admin.GetNamespaceSummary(ctx, f.namespace)
+		require.NoError(t, err)
+		require.Equal(t, [2]int64{expected, expected}, [2]int64{usage.TotalBytes, *summary.StoredBytes})
+	}
+	require.NoError(t, saveVersion("1"))
+	f.requireExitCode(0, f.AdminToken, "namespace", "quota", f.namespace.String(), "7")
+	require.NoError(t, saveVersion("22"))
+	f.requireExitCode(0, f.AdminToken, "cluster", "split", f.namespace.String())
+	requireTotalBytes(3)
+	require.Contains(t, f.RunCLI(f.AdminToken, "namespace", "list", "--all", "--member", "alice").Stdout, "3 B of 7 B")
+	f.requireExitCode(0, f.AdminToken, "cluster", "backup", f.backupPath)
+
+	require.NoError(t, saveVersion("4444"))
+	require.Equal(t, api.CodeQuotaExceeded, api.GetCode(saveVersion("5")))
+	require.NoError(t, f.Admin.PurgeSuperseded(ctx, f.namespace, client.SupersededPurge{}, func(api.FileInfo) {}))
+	requireTotalBytes(4)
+
+	f.emptyMetadataNodes()
+	f.restoreCluster()
+	_, err := f.alice.ReadFile(ctx, f.namespace, "file", 1)
+	require.Equal(t, api.CodePurged, api.GetCode(err))
+	content, err := f.alice.ReadFile(ctx, f.namespace, "file", 0)
+	require.NoError(t, err)
+	require.Equal(t, "22", string(content), "the restore has lost the version that superseded it")
+	requireTotalBytes(2)
+}
