@@ -63,7 +63,8 @@ func (e *entry) newLocationChange(op api.ChangeOp) *wire.Change {
 func (e *entry) newStateChange(op api.ChangeOp) *wire.Change {
 	change := e.newLocationChange(op)
 	change.ContentId, change.ConflictOf, change.ContentPurged = e.ContentId, e.ConflictOf, e.IsContentPurged
-	if len(e.Blocks) <= api.MaxInlineStateBlocks*block.PackedRefSize {
+	// Without the blocks, a reader opens the file and learns that its content is purged.
+	if len(e.Blocks) <= api.MaxInlineStateBlocks*block.PackedRefSize && !e.IsContentPurged {
 		change.Blocks = e.Blocks
 	}
 	if attributes := e.Attributes; attributes != nil {
