@@ -46,6 +46,7 @@ func newSlowLinkService() (*Service, *rate.Limiter) {
 	link.Allow()
 	cache := blockcache.New(nil, func() int64 { return 0 })
 	return &Service{
+		runtime: &node.Runtime{}, ledgers: newUploadLedgers(),
 		cache: cache, metrics: registerMetrics(prometheus.NewRegistry(), cache), buffers: admission.NewBudget(func() int64 { return 1 << 30 }),
 		shards: shardtest.NewClient(1, time.Now), editors: newEditorCache(),
 	}, link
