@@ -12,7 +12,7 @@ All figures are from a shared machine with 32 cores, at a load average between 3
 | Option | Cost of a save | First page of a rare text, 10 million files | Migration, splits, backup |
 |---|---|---|---|
 | 1. Scan the nodes for each search | None | 10.1 s | Nothing |
-| 2. Trigram postings in the state machine | 1.8 to 2.7 times the CPU time of a new name | Not built | A backfill, a key scope and larger backups |
+| 2. Trigram postings in the state machine | 1.7 to 2.8 times the CPU time of a new name | Not built | A backfill, a key scope and larger backups |
 | 3. **An index in memory, derived from the snapshot and the journal** | None in apply | 3 ms; 10.1 s once per process | Nothing |
 
 The write side of option 2 is the commit "Write trigram postings in the state machine" (efdeb4d0), which the next one reverts. `BenchmarkCommit` and `BenchmarkFill`, three alternating runs, CPU µs per operation:
@@ -87,7 +87,7 @@ Searches have their own workers, one on these nodes, so they delay each other an
 ## What misses the target
 
 The first search for a rare text after a restart, a failover or an eviction reads every node, at 0.7 to 1 µs each. It meets 200 ms only up to 200,000 files.
-Of that time, about 33% is Pebble's iterator, 19% the folding of the non-ASCII names (one in 15), 12% decoding, 12% checksums and 7% the trigram filter. No part is worth the factor of 50.
+Of that time, about 31% is Pebble's iterator, 19% the folding of the non-ASCII names (one in 15), 12% decoding, 12% checksums and 7% the trigram filter. No part is worth the factor of 50.
 Two ways remain, and neither is built. Every replica could index every large namespace at its start, which costs five times the memory, also where nobody searches.
 Or each node could keep the segments in a local file, which would cost a format and the erasure of that file.
 
