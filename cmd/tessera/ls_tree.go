@@ -35,7 +35,9 @@ func printFileStream[Item any](items iter.Seq2[Item, error], describeItem func(I
 	table, rowCount := newTableWriter(output), 0
 	writeFileHeadings(table, "PATH")
 	for item, err := range items {
-		if err != nil {
+		if err != nil && rowCount == 0 {
+			return err // Headings alone would look like an empty result.
+		} else if err != nil {
 			return errors.Join(err, table.Flush(), output.Flush())
 		}
 		file, path := describeItem(item)

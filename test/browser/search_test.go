@@ -31,6 +31,11 @@ func TestSearchBoxFindsEntries(t *testing.T) {
 	p.activateControl("Review/day #1")
 	p.waitForText("notes.txt")
 
+	p.openRoute("search/notes")
+	p.waitForText("Matches: 1")
+	p.activateControl("notes.txt")
+	p.waitUntil("document.querySelector('dialog[open]')?.textContent.includes('notes.txt')")
+
 	p.openRoute("search/reel")
 	p.waitUntil("(scrollTo(0, document.body.scrollHeight), document.querySelectorAll('tbody tr').length === 250)")
 	p.waitForText("Matches: 250")

@@ -35,6 +35,7 @@ func TestFindFollowsASplitAndARestart(t *testing.T) {
 	require.Empty(t, findPaths("cafe", "films"))
 	require.Contains(t, cluster.RunCLI(cluster.AdminToken, "find", "JPG cafe").Stdout, "stills:Café c003.jpg\n")
 	require.NotZero(t, cluster.RunCLI(cluster.AdminToken, "find", "c003", "absent").ExitCode)
+	require.Empty(t, cluster.RunCLI(cluster.AdminToken, "find", "day1/A001").Stdout)
 
 	cluster.WaitUntilHealthy()
 	_, err := cluster.Admin.SplitShard(t.Context(), films)

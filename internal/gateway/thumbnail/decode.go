@@ -68,6 +68,18 @@ func isSequentialJPEG(encoded []byte) bool {
 	return false
 }
 
+// checkScanCount refuses a progressive JPEG with far more scans than encoders write. Each is a pass over all pixels.
+func (h header) checkScanCount(encoded []byte) error {
+	const maxScanCount, startOfScan = 256, "\xff\xda"
+	if h.format != "jpeg" || isSequentialJPEG(encoded) {
+		return nil
+	}
+	if scanCount := bytes.Count(encoded, []byte(startOfScan)); scanCount > maxScanCount {
+		return api.NewProblem(api.CodeTooLarge, "the progressive JPEG has %d scans, the limit for a thumbnail is %d", scanCount, maxScanCount)
+	}
+	return nil
+}
+
 // contextReader stops a decoder once ctx ends.
 type contextReader struct {
 	ctx    context.Context

@@ -185,6 +185,9 @@ func (s *Service) renderSource(ctx context.Context, request Request) (result, er
 		}
 		requiredBytes = int64(decoded.Width)*int64(decoded.Height)*bytesPerPixel + scalingBytes
 	}
+	if err := decoded.checkScanCount(source.Bytes()); err != nil {
+		return result{refusal: err}, nil
+	}
 	if err := s.memory.Acquire(ctx, requiredBytes); err != nil {
 		return result{}, err
 	}

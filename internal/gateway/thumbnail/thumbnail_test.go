@@ -119,6 +119,8 @@ func setPNGDimensions(encoded []byte, width, height uint32) []byte {
 func TestBadSourcesAreRefusedAfterTheirHeader(t *testing.T) {
 	progressive := encodeQuadrants(t, "jpeg", 8, 8)
 	copy(progressive[bytes.Index(progressive, []byte{0xff, 0xc0}):], "\xff\xc2\x00\x11\x08\x18\x00\x18\x00") // 6144 x 6144
+	manyScans := bytes.Replace(encodeQuadrants(t, "jpeg", 8, 8), []byte{0xff, 0xc0}, []byte{0xff, 0xc2}, 1)
+	manyScans = append(manyScans, bytes.Repeat([]byte{0xff, 0xda}, 1000)...)
 	for name, testCase := range map[string]struct {
 		prefix      []byte
 		sourceBytes int64
@@ -127,6 +129,7 @@ func TestBadSourcesAreRefusedAfterTheirHeader(t *testing.T) {
 		"empty":            {nil, 0, api.CodeInvalidRequest},
 		"text":             {[]byte("<svg/>"), MaxSourceBytes, api.CodeInvalidRequest},
 		"truncated":        {encodeQuadrants(t, "png", 64, 64), 60, api.CodeInvalidRequest},
+		"too many scans":   {manyScans, int64(len(manyScans)), api.CodeTooLarge},
 		"too many bytes":   {nil, MaxSourceBytes + 1, api.CodeTooLarge},
 		"too many pixels":  {setPNGDimensions(encodeQuadrants(t, "png", 8, 8), 100_000, 100_000), MaxSourceBytes, api.CodeTooLarge},
 		"progressive JPEG": {progressive, MaxSourceBytes, api.CodeTooLarge},
