@@ -1,9 +1,12 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -40,6 +43,7 @@ func TestLinkPasswordsAndUploads(t *testing.T) {
 		"the quota applies to known bytes too":         linkCase.testQuota,
 		"uncommitted bytes are capped":                 linkCase.testUncommittedCap,
 		"the end of the right stops an upload":         linkCase.testEndedRight,
+		"a revocation stops a request in progress":     linkCase.testRevocationDuringBody,
 		"the SDK sends a file of several pages":        linkCase.testSDKUpload,
 		"parallel files cannot exceed the total limit": linkCase.testParallelLimit,
 	} {
@@ -242,6 +246,26 @@ func (c linkCase) testEndedRight() {
 		c.visitor.send("GET", upload+"/upload", nil).requireProblem(404, "not_found")
 	}
 	c.owner.requireHeadSeq(c.prefix, 2)
+}
+
+func (c linkCase) testRevocationDuringBody() {
+	upload, linkID := c.createLink(object{"upload": true})
+	connection, err := tls.Dial("tcp", strings.TrimPrefix(c.visitor.gateway, "https://"), c.visitor.transport.TLSClientConfig)
+	require.NoError(c, err)
+	defer connection.Close()
+	responses := bufio.NewReader(connection)
+	exchange := func(text string) int {
+		_, err := io.WriteString(connection, text)
+		require.NoError(c, err)
+		response, err := http.ReadResponse(responses, nil)
+		require.NoError(c, err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	require.Equal(c, 100, exchange("PUT "+upload+"/files/a HTTP/1.1\r\nHost: localhost\r\nContent-Length: 7\r\nExpect: 100-continue\r\n\r\n"))
+	c.owner.withGateway(1).send("DELETE", c.prefix+"/links/"+linkID, nil).requireStatus(204)
+	require.Equal(c, 404, exchange("content"))
+	c.owner.requireHeadSeq(c.prefix, 1)
 }
 
 func (c linkCase) testSDKUpload() {
