@@ -101,6 +101,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Usage and quotas](usage-and-quotas.md)
 - [Purging superseded versions](purge-of-superseded-versions.md)
 - [Administering every namespace](namespace-administration.md)
+- [Upload links and link passwords](upload-links.md)
 - [Audit outbox](audit-outbox.md)
 - [Strict input, and the cost of a refused request](strict-input.md)
 - [Revocations that outlast a restore](revocation-outbox.md)

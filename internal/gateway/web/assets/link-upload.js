@@ -58,6 +58,6 @@ export async function createUploadPage([token], signal) {
     createBrand(), createHeading(link.label || 'Send files'),
     createHint(`This link accepts up to ${formatSize(link.limit_bytes)} in total, until ${formatTime(link.expires_at)}. Its other users cannot see your files.`),
     createElement('div.card.stack', {}, senderField, createRow(createButton('Select files', () => picker.click(), 'primary'), picker, createHint('or drop them on this page.'))),
-    createHint('Keep this page open until each file is marked Saved. After a network failure, the upload continues by itself. '
+    createHint('Keep this page open until each file is marked Saved. When its bar is full, a large file is checked once more. After a network failure, the upload continues by itself. '
       + 'If the page was closed or reloaded, select the same file again, and only the rest is sent.'));
 }
