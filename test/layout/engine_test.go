@@ -23,7 +23,7 @@ const (
 // engineComponents lists the packages beneath engineDirectory, as docs/contributors/sync-engine.md does. Each may import only earlier ones.
 var engineComponents = []string{
 	"inbox", "workqueue", "checkpoint", "remote", "selection", "copies", "access", "storage", "volumes", "usage", "predecessors", "siblings",
-	"holds", "ignorefile", "streaming", "jobs", "classifier", "marks", "commits", "listings", "permissions", "stale", "uploads", "restorecheck",
+	"holds", "ignorefile", "sequences", "streaming", "jobs", "classifier", "marks", "commits", "listings", "permissions", "stale", "uploads", "restorecheck",
 	"install", "recovery", "follower", "scrub", "observer",
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
@@ -51,6 +52,8 @@ type device struct {
 	maxPackageOperationCount int
 	// minStreamedSize is that of engine.Config.
 	minStreamedSize int64
+	// onUpload, if set, precedes each upload of blocks.
+	onUpload func(ctx context.Context, blocks []block.Block)
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
 	// listsOnDemand and maxNodeCount are those of engine.Config.

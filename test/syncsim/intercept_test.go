@@ -57,6 +57,9 @@ func (s interceptedServer) Commit(ctx context.Context, namespace api.NamespaceID
 
 func (s interceptedServer) UploadBlocks(ctx context.Context, namespace api.NamespaceID, blocks []block.Block) ([]string, error) {
 	s.device.world.checkUploadedBlocks(blocks)
+	if s.device.onUpload != nil {
+		s.device.onUpload(ctx, blocks)
+	}
 	if err := s.device.interceptRequest("upload"); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/flow"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
@@ -381,4 +382,31 @@ func TestRandomRendersShowOnlyClosedContentAndLeaveNoPrefetch(t *testing.T) {
 			require.Empty(r.t, current.readPrefetches(), current.name)
 		}
 	}, 318)
+}
+
+func TestStreamedFramesHaveThePriorityOfTheirSequence(t *testing.T) {
+	const frameCount, frameBlockCount, projectBlockCount = 5, 6, 8
+	w, _, ana, _ := startStreamingWorld(t, snapshot{"render/notes": "text"}, func(*device) {})
+	transferSizes := map[string]int64{} // By the data of the block.
+	ana.onUpload = func(ctx context.Context, blocks []block.Block) {
+		for _, uploaded := range blocks {
+			transferSizes[string(uploaded.Data)] = flow.GetTransferSize(ctx)
+		}
+	}
+	contents := snapshot{"render/shot.blend": generateBlocks(frameCount, projectBlockCount)}
+	for index := range byte(frameCount) {
+		contents[fmt.Sprintf("render/%04d.exr", index)] = generateBlocks(index, frameBlockCount)
+	}
+	for _, filePath := range slices.Sorted(maps.Keys(contents)) {
+		ana.writeFile(filePath, "")
+		ana.writeOpenFile(filePath, 0, contents[filePath])
+	}
+	w.streamFor(5 * time.Second) // The files stay open, so only their streams upload.
+	for filePath, content := range contents {
+		expectedBlockCount := frameCount * frameBlockCount
+		if strings.HasSuffix(filePath, ".blend") {
+			expectedBlockCount = projectBlockCount
+		}
+		require.EqualValues(t, expectedBlockCount*simulatedBlockSize, transferSizes[content[:simulatedBlockSize]], filePath)
+	}
 }

@@ -31,8 +31,13 @@ type transferSizeKey struct{}
 // WithTransferSize marks the requests made with the returned context as part of a transfer that has size bytes left at its start.
 // If ctx belongs to a larger transfer, that size stays.
 func WithTransferSize(ctx context.Context, size int64) context.Context {
-	outerSize, _ := ctx.Value(transferSizeKey{}).(int64)
-	return context.WithValue(ctx, transferSizeKey{}, max(size, outerSize))
+	return context.WithValue(ctx, transferSizeKey{}, max(size, GetTransferSize(ctx)))
+}
+
+// GetTransferSize returns the size that WithTransferSize has set, or 0.
+func GetTransferSize(ctx context.Context) int64 {
+	size, _ := ctx.Value(transferSizeKey{}).(int64)
+	return size
 }
 
 // Window limits the bytes in flight. The zero value is ready, and it is safe for concurrent use.
@@ -78,8 +83,7 @@ func (w *Window) Run(ctx context.Context, size int64, transmit func(*Request) er
 }
 
 func (w *Window) enqueueRequest(ctx context.Context, size int64) *Request {
-	remainingSize, _ := ctx.Value(transferSizeKey{}).(int64)
-	added := &Request{window: w, size: size, remainingSize: max(size, remainingSize), admitted: make(chan struct{}), finished: make(chan struct{})}
+	added := &Request{window: w, size: size, remainingSize: max(size, GetTransferSize(ctx)), admitted: make(chan struct{}), finished: make(chan struct{})}
 	added.isPreemptible = ctx.Value(preemptionKey{}) != nil
 	added.dueTime = time.Now().Add(time.Duration(added.remainingSize) * (time.Second / ageingRate))
 	w.mutex.Lock()

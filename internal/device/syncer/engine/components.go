@@ -22,6 +22,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/restorecheck"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/scrub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/selection"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/sequences"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/stale"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/storage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/streaming"
@@ -59,6 +60,7 @@ type components struct {
 	holds        *holds.Guard
 	destinations *holds.DestinationTracker
 	rules        *ignorefile.Loader
+	sequences    *sequences.Sizer
 	sender       *streaming.Sender
 	prefetcher   *streaming.Prefetcher
 	jobs         *jobs.Scheduler
@@ -150,7 +152,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.jobs = jobs.NewScheduler(jobs.Config{
 		Trees: e.trees, State: e.state, Transfers: e.transfers, Retained: e.retained, Queue: e.queue, Store: e.store, Copies: e.copies, Accesses: e.accesses,
 		Volumes: e.volumes, Usage: e.usage, Holds: e.holds, Logger: config.Logger, Now: config.Now, RunJob: runJob, SettleDelay: config.SettleDelay,
-		OpenFileTimeout: config.OpenFileTimeout, Storage: e.storage, Streams: e.sender, Prefetches: e.prefetcher,
+		OpenFileTimeout: config.OpenFileTimeout, Storage: e.storage, Streams: e.sender, Prefetches: e.prefetcher, Sequences: e.sequences,
 	})
 	comparer := &classifier.Comparer{Jobs: e.jobs, Logger: config.Logger}
 	e.renames = classifier.NewRenameMatcher(classifier.RenameMatcherConfig{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/sequences"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/streaming"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -13,9 +14,10 @@ import (
 func (e *Engine) addStreaming(runJob inbox.JobRunner) {
 	config := e.config
 	e.transfers.IsSequential = config.MaxConcurrentFsyncs == 0
+	e.sequences = &sequences.Sizer{Trees: e.trees, Now: config.Now}
 	e.sender = &streaming.Sender{
 		Trees: e.trees, State: e.state, Transfers: e.transfers, Scanner: e.scanner, Rules: e.rules, Holds: e.holds, Now: config.Now, RunJob: runJob,
-		MinSize: config.MinStreamedSize, IDPrefix: rand.Text() + "-",
+		MinSize: config.MinStreamedSize, IDPrefix: rand.Text() + "-", Sequences: e.sequences,
 	}
 	e.prefetcher = &streaming.Prefetcher{
 		Trees: e.trees, State: e.state, Transfers: e.transfers, Volumes: e.volumes, Sender: e.sender, Filesystem: config.Filesystem, Logger: config.Logger,

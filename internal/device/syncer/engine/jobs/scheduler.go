@@ -17,6 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/access"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/checkpoint"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/sequences"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/storage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/streaming"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
@@ -30,6 +31,7 @@ import (
 // Config holds the dependencies of a Scheduler.
 type Config struct {
 	Trees           *tree.Tree
+	Sequences       *sequences.Sizer
 	State           *statedb.State
 	Transfers       *transfer.Manager
 	Retained        *retention.Store
@@ -59,7 +61,6 @@ type Config struct {
 type Scheduler struct {
 	Config
 	growths          map[*tree.Node]*growth
-	sequences        sequenceCache
 	mayHaveLeftovers bool
 	running          map[*tree.Node]Kind
 	laneCounts       map[lane]int

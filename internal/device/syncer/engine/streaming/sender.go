@@ -14,8 +14,10 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/flow"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/sequences"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
@@ -45,6 +47,7 @@ type Sender struct {
 	Trees     *tree.Tree
 	State     *statedb.State
 	Transfers *transfer.Manager
+	Sequences *sequences.Sizer
 	Now       func() time.Time
 	RunJob    inbox.JobRunner
 	// MinSize is the size of the smallest streamed file. With 0, none is.
@@ -240,7 +243,7 @@ func (s *Sender) maySend(ctx context.Context, current *stream) bool {
 }
 
 func (s *Sender) startRound(ctx context.Context, current *stream) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(flow.WithTransferSize(ctx, s.Sequences.GetSize(tree.Local, current.node))) // As for the file's upload.
 	current.cancel, current.sentFingerprint = cancel, current.node.Fingerprint
 	s.sendingCount++
 	s.updatePath(current)
