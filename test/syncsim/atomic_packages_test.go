@@ -150,3 +150,25 @@ func TestRandomOperationsOnStagedPackagesAreReproducedExactly(t *testing.T) {
 		}
 	})
 }
+
+func TestPackageWithAnOverwrittenMemberSyncsAfterAFailedUpload(t *testing.T) {
+	for _, operationLimit := range []int{0, 1} {
+		w, _ := newSimulatedWorld(t, 2)
+		w.devices[0].maxPackageOperationCount = operationLimit
+		ana, _ := w.startWithFiles(snapshot{"deck.key/index": "old", "deck.key/index.new": "new", "deck.key/still": "r1"})
+		failureCount := 0
+		ana.intercept = func(operation, _ string) error {
+			if operation == "upload" && failureCount == 0 {
+				failureCount++
+				return errUnreachable
+			}
+			return nil
+		}
+		ana.moveEntry("deck.key/index.new", "deck.key/index")
+		index := generateBlocks(1, 300) // A smaller file would be sent with its commit.
+		ana.editFile("deck.key/index", index)
+		ana.editFile("deck.key/still", "r2")
+		require.Equal(t, snapshot{"deck.key/index": index, "deck.key/still": "r2"}, w.requireConvergence())
+		require.Equal(t, 1, failureCount)
+	}
+}

@@ -329,7 +329,10 @@ func (g *Guard) findBlockedMoveTarget(source *tree.Node) *tree.Node {
 	if target == nil || target.Local == nil || target.Fingerprint.Identity != source.Fingerprint.Identity {
 		return nil
 	}
-	if g.Queue.IsBlocked(target) || g.IsRewriteHeld(target) || g.State.Locks.CheckWritable(target.FileID) != nil {
+	// One package has one commit, so the retry of target includes the deletion of source.
+	root := tree.FindPackage(tree.Local, target)
+	isRetriedTogether := root != nil && root == tree.FindPackage(tree.Remote, source) && !g.Queue.IsDelayed(target)
+	if g.Queue.IsBlocked(target) && !isRetriedTogether || g.IsRewriteHeld(target) || g.State.Locks.CheckWritable(target.FileID) != nil {
 		return target
 	}
 	return nil
