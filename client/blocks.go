@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -139,6 +140,9 @@ func (c *Client) verifyBlock(received block.Block) error {
 	return err
 }
 
+// ErrContentMismatch means that a revision has other content than the caller expects, as when a restore of the cluster has reused its number.
+var ErrContentMismatch = errors.New("the revision has other content")
+
 // GetBlockList returns the whole block list of file as of file.Revision.
 func (c *Client) GetBlockList(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) (block.List, error) {
 	if file.Blocks.Size() == file.Size {
@@ -157,7 +161,7 @@ func (c *Client) GetBlockList(ctx context.Context, namespace api.NamespaceID, fi
 		}
 	}
 	if contentID := list.ContentID(); contentID != file.ContentID {
-		return nil, fmt.Errorf("block list of %q at revision %d has content ID %s, expected %s", file.Path, file.Revision, contentID, file.ContentID)
+		return nil, fmt.Errorf("block list of %q at revision %d has content ID %s, expected %s: %w", file.Path, file.Revision, contentID, file.ContentID, ErrContentMismatch)
 	}
 	return list, nil
 }

@@ -82,7 +82,7 @@ func (s interceptedServer) FetchBlocks(ctx context.Context, namespace api.Namesp
 func (s interceptedServer) GetBlockList(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) (block.List, error) {
 	list, err := s.Server.GetBlockList(ctx, namespace, file)
 	if err == nil && list.ContentID() != file.ContentID {
-		return nil, fmt.Errorf("block list at revision %d has content ID %s, expected %s", file.Revision, list.ContentID(), file.ContentID)
+		return nil, fmt.Errorf("block list at revision %d has content ID %s, expected %s: %w", file.Revision, list.ContentID(), file.ContentID, client.ErrContentMismatch)
 	}
 	return list, err
 }

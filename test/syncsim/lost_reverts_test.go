@@ -133,3 +133,60 @@ func TestRandomLostRevertsSurviveDevicesThatSawOnlySomeLostCommits(t *testing.T)
 		}
 	}, 5150106, 7000193, 7000533, 7000672, 7000731, 7001675, 7002149, 7002836, 7003588, 7004743, 8004729, 8006810, 9000461)
 }
+
+func TestLostSaveDoesNotReplaceAnUncommittedRevert(t *testing.T) {
+	for commitCount, lost := range []string{"file", "approved", "rejected"} {
+		for _, isHashed := range []bool{false, true} {
+			t.Run(fmt.Sprintf("lost from %s, hashed %t", lost, isHashed), func(t *testing.T) {
+				runWithAndWithoutForkRecords(t, snapshot{"cut": "draft"}, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+					ana.editFile("cut", "approved")
+					w.requireConvergence()
+					approved, err := ana.disk.Stat("cut")
+					require.NoError(t, err)
+					ana.editFile("cut", "rejected")
+					w.requireConvergence()
+					ben.stopClient()
+
+					ana.editFile("cut", "approved")
+					require.NoError(t, ana.disk.SetModifiedTime("cut", approved.ModifiedTime))
+					if isHashed {
+						ana.runOnceBefore("commit", "", func() { w.restoreServer(simulated, commitCount) })
+					} else {
+						w.restoreServer(simulated, commitCount)
+					}
+					w.runFor(10 * time.Second)
+					ben.startClient()
+					require.Equal(t, "approved", w.requireConvergence()["cut"])
+				})
+			})
+		}
+	}
+}
+
+func TestEditWhileStoppedSyncsAfterARestoreHasReusedItsRevision(t *testing.T) {
+	runWithAndWithoutForkRecords(t, snapshot{"cut": "r1"}, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+		commitCount := len(simulated.commits)
+		ben.stopClient()
+		ana.editFile("cut", "r2")
+		w.runFor(10 * time.Second)
+		ana.editFile("cut", generateBlocks(1, 300)) // Its upload replaces the stored block lists, and it is never committed.
+		isUploaded := false
+		for ana.runOnceBefore("upload", "", func() { isUploaded = true }); !isUploaded; w.now = w.now.Add(roundDuration) {
+			for ana.runStep(); len(ana.jobs) > 0; {
+				ana.runJob(0)
+			}
+		}
+		ana.stopClient()
+		w.restoreServer(simulated, commitCount)
+		ben.startClient()
+		ben.writeFile("other", "r1")
+		w.runFor(10 * time.Second)
+		ana.editFile("cut", "r3") // It has the size of its base, so the hash job asks for the blocks of revision 2.
+		ana.startClient()
+		for range 5 * time.Second / roundDuration {
+			w.runFor(roundDuration)
+			require.Empty(t, ana.engine.BuildReport().Blocked)
+		}
+		require.Equal(t, snapshot{"cut": "r3", "other": "r1"}, w.requireConvergence())
+	})
+}

@@ -184,5 +184,5 @@ func TestRandomServerRestoreWithLazilyListedDirectoriesLosesNoContent(t *testing
 		files := r.decideLostDeletions(r.drawChance(0.5))
 		excuseStubs()
 		r.requireRetainedContents(files)
-	})
+	}, 8100040)
 }

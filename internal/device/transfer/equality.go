@@ -138,10 +138,10 @@ func (m *Manager) listHistory(ctx context.Context, version Version) (history []V
 	return history, err
 }
 
-// isGone includes a revision that a restore of the cluster has dropped, for which a job may have started before.
+// isGone includes a revision that a restore of the cluster has dropped or reused. A job may run before the engine knows of that restore.
 func isGone(err error) bool {
 	code := api.GetCode(err)
-	return code == api.CodeNotFound || code == api.CodePurged || code == api.CodeFutureCursor
+	return code == api.CodeNotFound || code == api.CodePurged || code == api.CodeFutureCursor || errors.Is(err, client.ErrContentMismatch)
 }
 
 // haveDifferentBlock reports whether two lists have different hashes for one byte range, which proves that their bytes differ.

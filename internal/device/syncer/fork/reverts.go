@@ -48,9 +48,19 @@ func (r Revert) removeVersion(version Version) Revert {
 	return r
 }
 
-// addRevert records the Revert that node.Synced makes of ancestors, if any.
+// addRevert records the Revert that node.Synced makes of ancestors, if any. An uncommitted return to one of them, as by the move
+// of an older copy, takes precedence: it keeps that version's mtime, so other devices take its commit for a resubmission.
 func (r *Rewind) addRevert(node *tree.Node, ancestors []Version) {
-	if revert := findRevert(ancestors, GetVersion(node.Synced.Content)); len(revert.Undone) > 0 {
+	last := GetVersion(node.Synced.Content)
+	isLocal := func(ancestor Version) bool {
+		return ancestor == GetVersion(node.Local.Content) || node.NeedsHash() && ancestor.ModifiedTime == node.Local.ModifiedTime
+	}
+	if node.Local != nil && !isLocal(last) {
+		if index := slices.IndexFunc(ancestors, isLocal); index >= 0 {
+			ancestors, last = slices.Concat(ancestors, []Version{last}), ancestors[index]
+		}
+	}
+	if revert := findRevert(ancestors, last); len(revert.Undone) > 0 {
 		change, _ := r.changes.FindRecord(node.ID)
 		change.Revert = revert
 		r.changes.SetRecord(node.ID, change)
