@@ -22,9 +22,6 @@ func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
 		}
 		return 0
 	case admission.KindDisks:
-		if resource.Priority == admission.PriorityRetry {
-			return g.files.GetStorageWait(workclass.Class(resource.ID)) + 8*g.files.GetNodeQueueingDelay()
-		}
 		return g.files.GetStorageWait(workclass.Class(resource.ID))
 	default:
 		// Entries have a deadline and requests do not, so deliveries and the handshakes of devices that await them come first.

@@ -31,7 +31,7 @@ var policies = [...]struct {
 	workclass.Interactive: {1.0 / 2, 1, 32, 64},
 	workclass.Bulk:        {1.0 / 4, 0, 4, 16},
 	workclass.Background:  {1.0 / 8, 0, 1, 4},
-	PriorityRetry:         {1.0 / 4, 0, 2, 8},
+	PriorityRetry:         {1.0 / 4, 2.0 / 3, 2, 8},
 	PriorityHandshake:     {1.0 / 4, 0, 2, 8},
 }
 

@@ -116,9 +116,6 @@ func (s *Service) GetStorageWait(class workclass.Class) time.Duration {
 	return s.blocks.GetCreditWait(class)
 }
 
-// GetNodeQueueingDelay is chain.Client.GetNodeQueueingDelay.
-func (s *Service) GetNodeQueueingDelay() time.Duration { return s.blocks.GetNodeQueueingDelay() }
-
 // Close closes the connections to storage nodes.
 func (s *Service) Close() { s.blocks.Close() }
 

@@ -136,9 +136,6 @@ type latencyEstimator struct {
 	mean, deviation time.Duration
 	// lowerQuartile is a streaming estimate. Unlike the mean, it does not follow one node that slows down gradually.
 	lowerQuartile time.Duration
-	// baseline is the lowest recent mean. It rises toward the mean within baselinePeriod, and updateTime is that of the last sample.
-	baseline   time.Duration
-	updateTime time.Time
 }
 
 const (
@@ -146,8 +143,6 @@ const (
 	latencyWindow = 128
 	// maxQuartileFactor bounds the hedge delay relative to the lower quartile.
 	maxQuartileFactor = 10
-	// baselinePeriod exceeds the time in which a backlog is sent.
-	baselinePeriod = 30 * time.Second
 )
 
 func (e *latencyEstimator) observe(latency time.Duration) {
@@ -156,9 +151,6 @@ func (e *latencyEstimator) observe(latency time.Duration) {
 	e.sampleCount = min(e.sampleCount+1, latencyWindow)
 	e.mean += (latency - e.mean) / e.sampleCount
 	e.deviation += ((latency - e.mean).Abs() - e.deviation) / e.sampleCount
-	now := time.Now()
-	e.baseline = min(e.mean, e.baseline+time.Duration(float64(e.mean-e.baseline)*min(1, float64(now.Sub(e.updateTime))/float64(baselinePeriod))))
-	e.updateTime = now
 	// One step up and three down balance where a quarter of the samples are lower.
 	switch step := e.lowerQuartile/16 + time.Microsecond; {
 	case e.sampleCount == 1:
@@ -175,11 +167,4 @@ func (e *latencyEstimator) getHedgeDelay(minDelay time.Duration) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return max(min(2*e.mean+4*e.deviation, maxQuartileFactor*e.lowerQuartile, maxHedgeDelay), minDelay, time.Millisecond)
-}
-
-// getQueueingDelay returns the part of the mean latency that exceeds its baseline.
-func (e *latencyEstimator) getQueueingDelay() time.Duration {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.mean - e.baseline
 }

@@ -48,11 +48,6 @@ func (c *Client) GetCreditWait(class workclass.Class) time.Duration {
 	return c.writes[class].credit.getLongestWait(bulkLookaheadCount)
 }
 
-// GetNodeQueueingDelay returns the time by which small writes now take longer at a node than they recently did.
-func (c *Client) GetNodeQueueingDelay() time.Duration {
-	return c.writes[workclass.Interactive].latency.getQueueingDelay()
-}
-
 func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch uint64, err error) {
 	var byteCount int64
 	for index := range writes {
