@@ -145,3 +145,8 @@ The host withheld some time in the first run of 37af2ca3. No request failed.
 - **CPU time is 5.0 ms per save, and the target 3.** A storage node gets 70 writes a second, so each has its own wake-ups, packets and fsync: 0.7 ms for a copy, of which half is system calls. The profile has no other large part.
   Sharing them needs small blocks to be grouped before placement, for example in the shard's log. That changes P1's three copies, garbage collection and reads, and was not tried.
 - **A mass failure sends the whole table to every node,** through one leader's link.
+
+## Questions for the final design
+
+1. While 60,000 devices reconnect, which resource delays the saves of those that stayed connected (T190)? On one machine the devices' own handshakes take half of the cores, so it cannot tell.
+2. Does the cluster hold 18,000 saves/s for 5 minutes over 100 million revisions, through renders, a split and the loss of a site? One machine's disk allows 9,800 saves/s.

@@ -29,14 +29,16 @@ func (g *Gateway) updateChannels(isDraining bool) (isReady bool) {
 		isDraining: isDraining, isCutOff: g.reach.isCutOff.Load(), lacksOnlyStorage: g.reach.lacksOnlyStorage(),
 	}
 	isReady = !isDraining && !health.isCutOff
-	if g.admission.IsOverloaded() || g.listener.IsInStorm() {
+	isInStorm := g.listener.IsInStorm()
+	if g.admission.IsOverloaded() || isInStorm {
 		g.busyTime = now
 	}
-	g.moveDevices(now, health, peers)
-	g.channels.SetDiversion(g.diversion.updateTargets(now, lowestWriteDelay, peers))
+	plan := g.balancer.updatePlan(now, isInStorm, int(g.channels.CountConnections()), lowestWriteDelay, peers)
+	g.moveDevices(now, health, peers, plan)
+	g.channels.SetDiversion(plan.diversionURLs)
 	g.reach.state.Store(&latencypb.GatewayState{
 		Url: g.runtime.URL, ChannelCount: uint32(g.channels.CountConnections()), WriteDelayNs: int64(highestWriteDelay),
-		HasCapacity:         isReady && now.Sub(g.busyTime) > busyMemory && !g.diversion.hasLaggedRecently(now),
+		HasCapacity:         isReady && now.Sub(g.busyTime) > busyMemory && !g.balancer.diversion.hasLaggedRecently(now),
 		HasFailedRecently:   g.faults.isInBackoff(now),
 		UnavailableBackends: g.listUnavailableBackends(reportedFeedAge),
 	})
@@ -48,13 +50,13 @@ func (g *Gateway) updateChannels(isDraining bool) (isReady bool) {
 	return isReady
 }
 
-func (g *Gateway) moveDevices(now time.Time, health gatewayHealth, peers latency.Table) {
+func (g *Gateway) moveDevices(now time.Time, health gatewayHealth, peers latency.Table, plan balancingPlan) {
 	channelCount, wasInBackoff := int(g.channels.CountConnections()), g.faults.isInBackoff(now)
 	current := g.faults.updateCondition(now, health, peers)
 	switch request := (devicewire.GoAway{IsUrgent: current != conditionDraining}); current {
 	case conditionHealthy:
-		if moveCount, url := planRebalancing(channelCount, peers); moveCount > 0 {
-			g.channels.Shed(moveCount, minBalanceAge, devicewire.GoAway{URL: url})
+		if plan.moveCount > 0 {
+			g.channels.Shed(plan.moveCount, minBalanceAge, devicewire.GoAway{URL: plan.emptiestURL})
 		}
 	case conditionDraining, conditionSavesFail:
 		g.channels.StartEvacuation(request)

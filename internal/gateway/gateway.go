@@ -54,10 +54,10 @@ type Gateway struct {
 
 	admission *admission.Controller
 	buffers   *admission.Budget
-	// These are when the gateway last had no room for more devices, and shared an outage. They, faults and diversion belong to updateChannels.
+	// These are when the gateway last had no room for more devices, and shared an outage. They, faults and balancer belong to updateChannels.
 	busyTime, sharedOutageTime time.Time
 	faults                     faultDetector
-	diversion                  diversionPlanner
+	balancer                   channelBalancer
 }
 
 // Run serves devices on runtime.HTTPListener until ctx ends, and then lets

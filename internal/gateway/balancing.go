@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/transport/latency"
+)
+
+// channelBalancer plans the moves of devices that only improve latency, as opposed to those that a fault requires.
+type channelBalancer struct {
+	diversion diversionPlanner
+	stormTime time.Time
+}
+
+// balancingPlan sends moveCount devices to emptiestURL, and those that make requests to diversionURLs.
+type balancingPlan struct {
+	moveCount     int
+	emptiestURL   string
+	diversionURLs []string
+}
+
+// updatePlan moves no device during a mass reconnection. Channel counts and delays then change faster than peers report them,
+// and the only channels old enough to move are those that stayed connected, which would wait behind the handshakes of the rest.
+func (b *channelBalancer) updatePlan(now time.Time, isInStorm bool, channelCount int, writeDelay time.Duration, peers latency.Table) (plan balancingPlan) {
+	if isInStorm {
+		b.stormTime = now
+	}
+	if now.Sub(b.stormTime) >= busyMemory {
+		plan.moveCount, plan.emptiestURL = planRebalancing(channelCount, peers)
+		plan.diversionURLs = b.diversion.updateTargets(now, writeDelay, peers)
+	}
+	return plan
+}
