@@ -110,5 +110,5 @@ In a loaded profile of `put`, SHA-256 has 29% of the time, the read 19%, sending
 Sections were first scheduled like a transfer of 1 GiB, so that saves would overtake them. But a save that a scan finds half written is streamed too, and its upload waits for those sections.
 In S25, a project of 20 MiB behind 20 frames at 10 MB/s then arrived after 4.9 to 8.0 s in seven concurrent runs, and once after 21.9 s. Without streaming it took 2.5 s in three.
 Sections now have the priority of their file's current size, which gave 4.2 to 6.1 s in seven runs. The rest was frames that are streamed, because they did not get the lower priority of their sequence.
-Each round of a stream now has the size of its sequence, like the upload that follows. In alternating runs on a shared machine at load 100 to 170, the project arrived after 2.3, 3.2, 2.5 and 4.3 s, against 3.9, 4.1, 4.0 and 4.3 s before.
-The slow run was not traced. The first frames of a burst start while their sequence is still short, and a queued request keeps its priority. `TestStreamedFramesHaveThePriorityOfTheirSequence` checks the priorities.
+Each round of a stream now has the size of its sequence, like the upload that follows. In alternating runs on a shared machine at load 100 to 170, the project arrived after 2.3, 3.2, 2.5 and 4.3 s, against 3.9, 4.1, 4.0 and 4.3 s before. At load 190 to 320 it took 4.0, 3.6 and 3.7 s, against 5.0, 5.6 and 4.1 s.
+The slow runs were not traced. The first frames of a burst start while their sequence is still short, and a queued request keeps its priority. `TestStreamedFramesHaveThePriorityOfTheirSequence` checks the priorities.

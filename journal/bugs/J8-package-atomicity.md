@@ -27,3 +27,4 @@ See `TestPackageWithIgnoredFilesIsReplacedWholeWithoutHardLinks` and `TestCarrie
 
 **Open.** A receiver still renames the files one by one, once all are downloaded and none is open, if the package holds a mount point, if an entry that moves across its boundary has ignored files or a concurrent edit,
 or if a directory with ignored files was renamed or replaced. One that was only deleted is assembled too, and removed afterwards like any other. Nothing is lost, but an application that opens the package during those renames sees a mixture. The variant `renamed` of the script shows it.
+That variant needs ignored entries that are carried to another relative path, which the displaced package's manifest and its recovery would have to record. No exchange can carry a mount point.
