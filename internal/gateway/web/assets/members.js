@@ -1,48 +1,78 @@
-import {formatNamespaceURL, readNamespace, sendRequest, session} from './api.js';
+// The members of a namespace. A user has the field user, and a group the fields id and name.
+
+import {formatNamespaceURL, formatURL, readNamespace, sendRequest, session} from './api.js';
 import {openConfirmation, openForm} from './dialogs.js';
-import {createButton, createElement, createField, createHint, createRow, createSelect, createToolbar} from './dom.js';
+import {createBadge, createButton, createElement, createField, createHint, createRow, createSelect, createToolbar} from './dom.js';
+import {formatTime} from './format.js';
+import {createGroupField, createGroupLink, findGroup} from './groups.js';
 import {createTable} from './table.js';
 
 const LABEL_BY_ROLE = {viewer: 'Viewer', editor: 'Editor', owner: 'Owner'};
+const SECONDS_PER_DAY = 86_400;
+const LIFETIME_DAYS = [1, 7, 30, 90, 365];
+
+const getName = (member) => member.user ?? member.name;
+const getPath = (member) => member.user ? `members/${member.user}` : `groups/${member.id}`;
+
+/** The empty value keeps the expiry of member. */
+function createExpiryField(member) {
+  const options = LIFETIME_DAYS.map((days) => [String(days * SECONDS_PER_DAY), days === 1 ? 'After 1 day' : `After ${days} days`]);
+  const firstOptions = member.expires_at ? [['', formatTime(member.expires_at)], ['0', 'Never']] : [['', 'Never']];
+  return createElement('label', {}, 'Access ends', createSelect({name: 'lifetime'}, [...firstOptions, ...options], ''));
+}
 
 export function createMembersView({namespace}) {
   const isOwner = namespace.role === 'owner';
-  async function updateMember(method, user, body) {
-    await sendRequest(method, formatNamespaceURL(namespace, `members/${user}`), body);
-    if (user === session.identity.user) dispatchEvent(new Event('route-invalidated'));
+  async function listMembers() {
+    const {members, groups = []} = await readNamespace(namespace, 'members');
+    return [...groups, ...members];
+  }
+  async function updateMember(method, member, body) {
+    await sendRequest(method, formatNamespaceURL(namespace, getPath(member)), body);
+    if (!member.user || member.user === session.identity.user) dispatchEvent(new Event('route-invalidated')); // The user's own role may have changed.
     else await table.refresh();
   }
-  /** The server refuses the change unless the user has shownRole. explainRefusal takes the member as it is now. */
-  async function setRole(user, role, shownRole, explainRefusal) {
+  /** The server refuses the change unless member has shownRole. explainRefusal takes the member as it is now. */
+  async function setRole(member, {role, lifetime}, shownRole, explainRefusal) {
     try {
-      await updateMember('PUT', user, {role, expected_role: shownRole});
+      await updateMember('PUT', member, {role, expected_role: shownRole, lifetime_s: lifetime ? Number(lifetime) : undefined});
     } catch (error) {
       if (error.code !== 'invalid_state') throw error;
-      const current = (await readNamespace(namespace, 'members')).members.find((member) => member.user === user);
+      const current = (await listMembers()).find((listed) => getPath(listed) === getPath(member));
       throw (current?.role ?? 'none') === shownRole ? error : new Error(explainRefusal(current));
     }
   }
-  const addMember = ({user, role}) => setRole(user, role, 'none',
-    (current) => `The user ${user} is already a member, with the role ${LABEL_BY_ROLE[current.role]}. Use "Change role" to change it.`);
-  const changeRole = (shown, role) => setRole(shown.user, role, shown.role, () => `The membership of ${shown.user} has changed since it was shown.`);
-  const openMemberForm = (title, member) => openForm(title, [
-    createField('User name', 'user', {value: member.user, readonly: Boolean(member.user)}),
-    createElement('label', {}, 'Role', createSelect({name: 'role'}, Object.entries(LABEL_BY_ROLE), member.role)),
-  ], 'Save', member.user ? ({role}) => changeRole(member, role) : addMember);
-  const confirmRemoval = ({user}) => openConfirmation(`Remove ${user}?`,
-    'They lose access, and their share links stop working. Files that they have synced stay on their devices.', 'Remove', () => updateMember('DELETE', user));
+  const addMember = (member, values) => setRole(member, values, 'none', (current) =>
+    `The ${member.user ? 'user' : 'group'} ${getName(member)} is already a member, with the role ${LABEL_BY_ROLE[current.role]}. Use "Change role" to change it.`);
+  const openMemberForm = (title, nameField, member, submit) => openForm(title,
+    [nameField, createElement('label', {}, 'Role', createSelect({name: 'role'}, Object.entries(LABEL_BY_ROLE), member.role)), createExpiryField(member)], 'Save', submit);
+  const openChangeForm = (shown) => openMemberForm('Change role', createField(shown.user ? 'User name' : 'Group name', 'user', {value: getName(shown), readonly: true}), shown,
+    (values) => setRole(shown, values, shown.role, () => `The membership of ${getName(shown)} has changed since it was shown.`));
+  const openUserForm = () => openMemberForm('Add member', createField('User name', 'user'), {role: 'editor'}, (values) => addMember({user: values.user}, values));
+  const openGroupForm = () => openMemberForm('Add group', createGroupField(), {role: 'editor'}, async (values) => addMember(await findGroup(values.group), values));
+
+  async function describeRemoval({user}) {
+    if (!user) return 'Its members lose the access that it gives, and the share links that depend on that stop working. Files that they have synced stay on their devices.';
+    const {groups = []} = await readNamespace(namespace, 'members');
+    const userGroups = groups.length ? (await sendRequest('GET', formatURL('/v1/groups', {member: user, limit: 1000}))).groups : [];
+    const names = groups.filter(({id}) => userGroups.some((group) => group.id === id)).map(getName);
+    return names.length
+      ? `Their own membership ends, but they keep access through these groups: ${names.join(', ')}.`
+      : 'They lose access, and their share links stop working. Files that they have synced stay on their devices.';
+  }
+  const confirmRemoval = async (member) => openConfirmation(`Remove ${getName(member)}?`, await describeRemoval(member), 'Remove', () => updateMember('DELETE', member));
   const table = createTable({
-    headings: ['User', 'Role', ''],
-    load: async () => ({items: (await readNamespace(namespace, 'members')).members}),
-    getID: (member) => member.user,
+    headings: ['Member', 'Role', ''],
+    load: async () => ({items: await listMembers()}),
+    getID: getPath,
     renderCells: (member) => [
-      member.user,
-      LABEL_BY_ROLE[member.role],
-      isOwner && createRow(createButton('Change role', () => openMemberForm('Change role', member)), createButton('Remove', () => confirmRemoval(member), 'danger')),
+      member.user ?? createRow(createGroupLink(member), createBadge('Group')),
+      LABEL_BY_ROLE[member.role] + (member.expires_at ? ` until ${formatTime(member.expires_at)}` : ''),
+      isOwner && createRow(createButton('Change role', () => openChangeForm(member)), createButton('Remove', () => confirmRemoval(member), 'danger')),
     ],
   });
   const toolbar = createToolbar(
     createHint('Viewers read. Editors also save, lock and create links. Owners also manage members and break locks.'),
-    isOwner && createButton('Add member', () => openMemberForm('Add member', {role: 'editor'}), 'primary'));
+    isOwner && createRow(createButton('Add group', openGroupForm), createButton('Add member', openUserForm, 'primary')));
   return {content: [toolbar, table.element], refresh: table.refresh};
 }
