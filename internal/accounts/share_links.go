@@ -76,6 +76,12 @@ func (c *Client) FindShareLink(ctx context.Context, token string) (*ShareLink, e
 	if len(links) == 0 || !bytes.Equal(links[0].TokenHash, bindTokenHash(tokenHash, links[0])) {
 		return nil, ErrInvalidShareLink
 	}
+	// The creator's access may depend on the cached groups, and a visitor's request does not wait for the account lease.
+	if groupIDs, _ := c.GetUserGroups(links[0].User); len(groupIDs) > 0 {
+		if _, err := c.control.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return links[0], nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
@@ -32,6 +37,8 @@ func TestGroupsExpiryAndLimitedDevices(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newAdministrator(t, cluster)) })
 	}
+	t.Run("announcements reach the users of a group", func(t *testing.T) { testGroupAnnouncements(t, cluster) })
+	t.Run("a resumed gateway refuses a user who was removed during its pause", func(t *testing.T) { testRemovalDuringPause(t, cluster) })
 }
 
 // createGroup returns the ID of a new group of members.
@@ -231,4 +238,62 @@ func testLastUse(t *testing.T, administrator *device) {
 	}
 	testcluster.WaitUntil(t, "the other gateway has stored the use", func() bool { return listLastUses()[0] != nil })
 	require.Nil(t, listLastUses()[1])
+}
+
+func testGroupAnnouncements(t *testing.T, cluster *testcluster.Cluster) {
+	ctx, receiver, namespace := t.Context(), cluster.CreateDevice("receiver", "laptop"), cluster.CreateNamespace(cluster.Admin, "rushes")
+	group, err := cluster.Admin.CreateGroup(ctx, "receivers")
+	require.NoError(t, err)
+	_, err = cluster.Admin.AddGroupUsers(ctx, group.ID, "receiver")
+	require.NoError(t, err)
+	_, err = cluster.Admin.ShareWithGroup(ctx, namespace, group.ID, api.SetMemberRequest{})
+	require.NoError(t, err)
+	var isAnnounced atomic.Bool
+	watchResult := make(chan error, 1)
+	go func() {
+		watchResult <- receiver.Watch(ctx, []api.Cursor{{Namespace: namespace}},
+			client.WatchHandler{WillDownload: true, OnAnnouncement: func(api.NamespaceID, api.Announcement) { isAnnounced.Store(true) }})
+	}()
+	sent := block.New([]byte("first block"))
+	tokens, err := cluster.Admin.UploadBlocks(ctx, namespace, []block.Block{sent})
+	require.NoError(t, err)
+	announcement := api.Announcement{UploadID: "upload", Path: "clip", Blocks: []api.AnnouncedBlock{{BlockClaim: api.BlockClaim{Ref: sent.Ref, Token: tokens[0]}}}}
+	testcluster.WaitUntil(t, "the user of the group receives an announcement", func() bool {
+		require.NoError(t, cluster.Admin.AnnounceBlocks(ctx, namespace, announcement))
+		return isAnnounced.Load()
+	})
+	_, err = cluster.Admin.RemoveGroupUsers(ctx, group.ID, "receiver")
+	require.NoError(t, err)
+	require.Equal(t, api.CodeNamespaceNotFound, api.GetCode(<-watchResult), "the subscription on the channel must end")
+}
+
+func testRemovalDuringPause(t *testing.T, cluster *testcluster.Cluster) {
+	owner := newAdministrator(t, cluster)
+	id, prefix := owner.createNamespace()
+	owner.createFile(prefix, "secret", "x")
+	user := owner.createUser().withGateway(1)
+	group := owner.createGroup(user)
+	owner.send("PUT", prefix+"/groups/"+group, object{}).requireStatus(200)
+	testcluster.WaitUntil(t, "the user has access", func() bool { return user.send("GET", prefix, nil).StatusCode == 200 })
+	link := "/v1/shared/" + user.send("POST", prefix+"/links", object{}).requireJSON(201)["token"].(string)
+	requestsByConnection := map[*openConnection][3]string{}
+	for _, request := range slices.Repeat([][3]string{{"GET", link}, {"GET", prefix + "/files/secret"}, {"PUT", prefix + "/files/new", "x"}}, 4) {
+		requestsByConnection[user.openConnection()] = request
+	}
+	stream := user.openWatch(map[string]int{id: 1})
+
+	gateway := cluster.ListNodes(node.RoleGateway)[1]
+	require.NoError(t, gateway.Pause())
+	owner.createUser() // The reply to the gateway's last heartbeat carries this change, and so not the next.
+	owner.send("POST", "/v1/groups/"+group+"/members/remove", object{"users": []string{user.user}}).requireStatus(200)
+	time.Sleep(maxRevocationDelay)
+	owner.createFile(prefix, "after the removal", "x")
+	for connection, request := range requestsByConnection {
+		connection.writeRequest(request[0], request[1], request[2])
+	}
+	require.NoError(t, gateway.Resume())
+	for connection, request := range requestsByConnection {
+		assert.Contains(t, []int{404, 503}, connection.readStatus(), request)
+	}
+	require.Equal(t, "error", stream.readUntil(t, func(received event) bool { return received.name != "heartbeat" }).name)
 }
