@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"crypto/rand"
+	"encoding/base64"
 	"io"
 	"net/http"
 	"regexp"
@@ -209,6 +210,20 @@ func testLimitedDevice(t *testing.T, administrator *device) {
 	limited.send("PUT", prefix+"/members/"+administrator.createUser().user, object{}).requireProblem(403, "forbidden")
 	limited.send("PUT", prefix+"/groups/"+administrator.createGroup(), object{}).requireProblem(403, "forbidden")
 	limited.send("POST", prefix+"/links", object{}).requireProblem(403, "forbidden")
+
+	sendWebDAV := func(method, path, body string) reply {
+		credential := base64.StdEncoding.EncodeToString([]byte(administrator.user + ":" + limited.token))
+		response, err := limited.withToken("").startRequest(t.Context(), method, path, body, "Authorization", "Basic "+credential, "Depth", "0")
+		require.NoError(t, err)
+		received, err := readReply(t, response)
+		require.NoError(t, err)
+		return received
+	}
+	sendWebDAV("LOCK", "/dav/"+id+"/needle", `<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>`).requireStatus(200)
+	for _, name := range []string{otherID, administrator.user} {
+		sendWebDAV("PROPFIND", "/dav/"+name+"/", "").requireStatus(404)
+	}
+	sendWebDAV("GET", "/dav/"+otherID+"/needle", "").requireStatus(404)
 
 	document, err := openapi3.NewLoader().LoadFromFile("../../api/openapi.yaml")
 	require.NoError(t, err)

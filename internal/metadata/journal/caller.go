@@ -70,7 +70,7 @@ func (t *transaction) checkLimitedDevice() *refusal {
 	}
 	switch t.command.Action.(type) {
 	case *journalpb.Command_Commit, *journalpb.Command_StagePage, *journalpb.Command_AcquireLock, *journalpb.Command_ReleaseLock,
-		*journalpb.Command_CreateNamespace: // A gateway creates a home namespace at its first use.
+		*journalpb.Command_Webdav, *journalpb.Command_CreateNamespace: // A gateway creates a home namespace at its first use.
 		return nil
 	}
 	return newRefusal(api.CodeForbidden, "device %s is limited to the files of namespace %s", t.command.Device, api.NamespaceID(deviceNamespace))
