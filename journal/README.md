@@ -104,6 +104,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Upload links and link passwords](upload-links.md)
 - [Audit outbox](audit-outbox.md)
 - [Strict input, and the cost of a refused request](strict-input.md)
+- [Groups, expiry and limited tokens](groups.md)
 - [Revocations that outlast a restore](revocation-outbox.md)
 
 ## Backups and upgrades
