@@ -38,6 +38,7 @@ func TestWebInterface(t *testing.T) {
 	t.Run("previews seek in video and run no script", f.testPreviews)
 	t.Run("a share link works until it is revoked", f.testShareLink)
 	t.Run("an owner manages locks and members", f.testLocksAndMembers)
+	t.Run("a group and a limited token are created and used", f.testGroups)
 	t.Run("an administrator invites and disables a user", f.testAdministration)
 	t.Run("an administrator finds, limits, purges and hands over a namespace", f.testNamespaceAdministration)
 	t.Run("OIDC signs in the browser and the CLI", f.testOIDCLogin)

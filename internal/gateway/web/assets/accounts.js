@@ -1,6 +1,7 @@
 // Devices and users.
 
 import {formatURL, formatUserURL, sendRequest, session} from './api.js';
+import {createLimitBadge, describeLastUse, openTokenForm} from './devices.js';
 import {openConfirmation, openForm, showSecretLink} from './dialogs.js';
 import {createBadge, createButton, createElement, createField, createHeading, createRow, createToolbar} from './dom.js';
 import {formatTime} from './format.js';
@@ -20,17 +21,19 @@ export function createDevicesView([user = session.identity.user]) {
   const confirmRevocation = (device) => openConfirmation(`Revoke ${device.name}?`, describeRevocation(device), 'Revoke',
     () => sendRequest('DELETE', formatUserURL(user, `/devices/${device.id}`)).then(table.refresh));
   const table = createTable({
-    headings: ['Name', 'Signed in', 'Expires', ''],
+    headings: ['Name', 'Signed in', 'Last used', 'Expires', ''],
     emptyText: 'No devices.',
     load: async () => ({items: (await sendRequest('GET', formatUserURL(user, '/devices'))).devices}),
     renderCells: (device) => [
-      createRow(device.name, device.id === session.identity.device && createBadge('This browser')),
+      createRow(device.name, device.id === session.identity.device && createBadge('This browser'), createLimitBadge(device)),
       formatTime(device.created_at),
+      describeLastUse(device),
       formatTime(device.expires_at),
       createRow(createButton('Revoke', () => confirmRevocation(device), 'danger', {'aria-label': `Revoke ${device.name}`})),
     ],
   });
-  const toolbar = createToolbar(createHeading(`Devices of ${user}`), createButton('Add device', () => showInvitation(user), 'primary'));
+  const toolbar = createToolbar(createHeading(`Devices of ${user}`), createRow(
+    user === session.identity.user && createButton('New token', () => openTokenForm(user, table.refresh)), createButton('Add device', () => showInvitation(user), 'primary')));
   return {content: [toolbar, table.element], refresh: table.refresh};
 }
 

@@ -2,7 +2,8 @@
 
 import {formatURL, sendRequest, session} from './api.js';
 import {openConfirmation, openForm} from './dialogs.js';
-import {createButton, createElement, createField, createHeading, createHint, createRow, createToolbar, showError} from './dom.js';
+import {createButton, createElement, createField, createHeading, createHint, createRow, createToolbar} from './dom.js';
+import {createListFilter} from './list-filter.js';
 import {createTable} from './table.js';
 
 const formatGroupURL = (id, suffix = '') => `/v1/groups/${encodeURIComponent(id)}${suffix}`;
@@ -27,18 +28,18 @@ export function createGroupField() {
 
 /** Returns a table with a search field. The reply from path has its items in itemsField, ordered by name. */
 function createSearchableTable(label, path, itemsField, getName, options) {
-  const searchField = createElement('input', {type: 'search', placeholder: label, 'aria-label': label, oninput: () => table.refresh().catch(showError)});
+  const filter = createListFilter(label, () => table.refresh());
   async function load(count) {
     const items = [];
     let page;
     do {
-      page = await sendRequest('GET', formatURL(path, {query: searchField.value, limit: count - items.length, after: items.length ? getName(items.at(-1)) : undefined}));
+      page = await sendRequest('GET', formatURL(path, {query: filter.getText(), limit: count - items.length, after: items.length ? getName(items.at(-1)) : undefined}));
       items.push(...page[itemsField]);
     } while (page.has_more && items.length < count);
     return {items, hasMore: page.has_more};
   }
   const table = createTable({...options, load, getID: getName});
-  return {element: [searchField, table.element], refresh: table.refresh};
+  return {element: [filter.element, table.element], refresh: table.refresh};
 }
 
 function createGroupListView() {

@@ -13,6 +13,7 @@ import {openForm} from './dialogs.js';
 import {clearNotification, createBrand, createButton, createElement, createField, createHeading, createHint, createListRenderer, createToolbar} from './dom.js';
 import {describeError} from './errors.js';
 import {compareNames} from './format.js';
+import {createGroupsView} from './groups.js';
 import {requireLinkPassword} from './link-password.js';
 import {createUploadPage} from './link-upload.js';
 import {createSharedPage} from './links.js';
@@ -25,7 +26,7 @@ const PUBLIC_PAGES = new Map([
   ['shared', requireLinkPassword(createSharedPage)], ['upload', requireLinkPassword(createUploadPage)], ['invitation', createInvitationPage], ['sign-in-failed', createSignInPage],
 ]);
 const VIEWS = new Map([['search', createSearchView], ['devices', createDevicesView], ['users', createUsersView], ['cluster', createClusterView],
-  ['namespaces', createAllNamespacesView], ['audit', createAuditView]]);
+  ['namespaces', createAllNamespacesView], ['audit', createAuditView], ['groups', createGroupsView]]);
 
 // A list of namespaces reads every shard.
 const SIDEBAR_POLL_INTERVAL_MS = 30_000;
@@ -53,6 +54,7 @@ function createSidebar(namespaces, currentRoute, signal) {
       createLink('namespaces', 'All namespaces'), createLink('audit', 'Audit log')],
     createElement('h2', {}, `Signed in as ${session.identity.user}`),
     createLink('devices', 'Devices'),
+    createLink('groups', 'Groups'),
     createButton('Sign out', () => sendRequest('DELETE', '/v1/session').then(() => location.replace('/')))));
 }
 
