@@ -158,7 +158,7 @@ func (t *transaction) selectUnusedName(directory *entry, name string) string {
 // isNameUnused also requires that name would form a group of companions only with files of the same link and sender.
 // A database would otherwise apply an outsider's log.
 func (t *transaction) isNameUnused(directory *entry, name string) bool {
-	primaryName := companions.GetPrimaryName(name)
+	primaryName := companions.GetPrimaryName(api.FoldName(name)) // A device may ignore the case of a suffix.
 	for _, related := range append(companions.ListCompanionNames(primaryName), primaryName) {
 		if sibling := t.findChild(directory, related); sibling != nil && sibling.Device != t.command.Device {
 			return false

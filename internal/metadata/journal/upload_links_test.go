@@ -52,10 +52,22 @@ func TestUploadLinkOnlyAddsFilesToItsDirectory(t *testing.T) {
 	}
 }
 
+func TestUploadLinkAddsNoLogToADatabaseOfAMember(t *testing.T) {
+	f := newFixture(t)
+	link, directoryID := f.createUploadLink()
+	f.mustCommit(newPut("inbox/a.db", 0, newBlocks("a", 1)))
+	for _, name := range []string{"a.db-WAL", "A.db-wal"} {
+		_, err := f.tryCommit(link, "", api.Operation{Op: api.OpPut, ParentID: directoryID, Path: name})
+		require.NoError(t, err)
+		_, err = f.client.StatFile(f.ctx, f.owner, shard.Selector{Path: "inbox/a.db-wal"})
+		f.requireProblem(err, api.CodeNotFound)
+	}
+}
+
 func TestUploadLinkKeepsEveryFileOfAUsedName(t *testing.T) {
 	f := newFixture(t)
 	link, directoryID := f.createUploadLink()
-	names := []string{"a.db", "A.DB", "a (2).db", "a.db-wal", "a.shp", "a.shx", strings.Repeat("é", 127), "a." + strings.Repeat("b", 253), strings.Repeat("c", 251) + "-wal"}
+	names := []string{"a.db", "A.DB", "a (2).db", "a.db-wal", "a (3).db-WAL", "a.db-WAL", "a.shp", "a.shx", strings.Repeat("é", 127), "a." + strings.Repeat("b", 253), strings.Repeat("c", 251) + "-wal"}
 	const fileCount = 600
 	random := rand.New(rand.NewPCG(1, 2))
 	for index := range fileCount {
