@@ -11,7 +11,7 @@ Editors also save by deleting or renaming the old file first, and rclone deletes
 |---|---|---|
 | `golang.org/x/net/webdav` v0.63 with its own in-memory file system and locks | 3 failed and 7 skipped of 104, and 1 warning | `PUT` ignores `If-Match`. A failed read answers 404 or 405, and a listing skips entries that fail, which a syncing client takes for deletions. `MOVE` deletes its destination in a separate step. Its package comment says that it is not hardened |
 | `emersion/go-webdav` | Not run | No `LOCK` |
-| The methods on `encoding/xml` and `net/http` | 104 passed, no warning | About 1,300 lines to maintain |
+| The methods on `encoding/xml` and `net/http` | 104 passed, no warning | About 1,600 lines to maintain |
 
 The failures of the first are in its handler (shared locks, entity tags in `If`, an invalid namespace declaration), where no file system can correct them, and its parsers are not exported. So the third was chosen.
 Authentication, admission, uploads and range reads are those of the API.
@@ -32,6 +32,8 @@ Only a removal with `If-Match` needs a new record, because nothing else shows th
 - moving the file over one's own, if that is done as a copy.
 
 So the check walks back to the last write of the content, and every revision on the way must be the device's.
+
+A directory that a program empties file by file has nothing unseen left, and the first version let a `MOVE` of a new tree replace it. If the destination is or was a directory, each path of the source is now checked, at one read per entry.
 
 rclone compares the size at the path after an upload, deletes the file if it differs, and tries three times. By the rule alone that would end with three conflict copies and a deleted original.
 A device's saves of one day therefore update one copy, and the device cannot delete the original while that copy is open.

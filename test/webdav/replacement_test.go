@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -140,6 +143,15 @@ func testUnseenDirectories(t *testing.T, f fixture) {
 		"overwrite": func(string) {},
 		"delete":    func(d string) { f.ben.requireStatus(204, "DELETE", d+"deck", "") },
 		"move":      func(d string) { f.ben.requireTransfer(201, "MOVE", d+"deck", d+"bak") },
+		"empty":     func(d string) { f.ben.requireStatus(204, "DELETE", d+"deck/slide", "") },
+		"empty-delete": func(d string) {
+			f.ben.requireStatus(204, "DELETE", d+"deck/slide", "")
+			f.ben.requireStatus(204, "DELETE", d+"deck", "")
+		},
+		"move-out-delete": func(d string) {
+			f.ben.requireTransfer(201, "MOVE", d+"deck/slide", "backup")
+			f.ben.requireStatus(204, "DELETE", d+"deck", "")
+		},
 	} {
 		d := name + "/"
 		for _, directory := range []string{d, d + "deck", d + "tmp"} {
@@ -151,7 +163,30 @@ func testUnseenDirectories(t *testing.T, f fixture) {
 		f.ben.requireTransfer(201, "MOVE", d+"tmp", d+"deck")
 		assert.Equal(t, contentByPath{"deck/slide": "old", "deck!/slide": "new"}, f.ana.readFiles(d), name)
 	}
-	assert.Equal(t, 3, f.countConflicts(t))
+	assert.Equal(t, 6, f.countConflicts(t))
+}
+
+func testRestart(t *testing.T, f fixture) {
+	f.ana.createFile("cut.txt", "old")
+	f.ben.requireStatus(204, "DELETE", "cut.txt", "")
+	token := f.ben.requireStatus(201, "LOCK", "locked", lockBody).Header.Get("Lock-Token")
+	f.ben.requireStatus(207, "PROPPATCH", "", fmt.Sprintf(propertyBody, "red"))
+	nodes := slices.Concat(f.cluster.ListNodes(node.RoleGateway), f.cluster.ListNodes(node.RoleMetadata))
+	require.NoError(t, localcluster.ForEachNode(nodes, (*localcluster.Node).Kill))
+	f.cluster.StartNodes(nodes...)
+	f.cluster.WaitUntilHealthy()
+	for _, gateway := range f.cluster.Gateways {
+		restarted := *f.ben
+		restarted.gateways = []string{gateway}
+		testcluster.WaitUntil(t, "the gateway serves the stored property", func() bool {
+			received, err := restarted.trySend("PROPFIND", "", nil, "Depth", "0")
+			return err == nil && strings.Contains(received.body, ">red<")
+		})
+	}
+	f.ben.createFile("cut.txt", "new")
+	f.ben.requireStatus(423, "PUT", "locked", "no token")
+	f.ben.requireStatus(204, "PUT", "locked", "token", "If", "("+token+")")
+	assert.Equal(t, contentByPath{"cut.txt": "old", "cut!.txt": "new", "locked": "token"}, f.ana.readFiles(""))
 }
 
 // testSaveDuringUpload sends more than one page of blocks.

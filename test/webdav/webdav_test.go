@@ -21,8 +21,9 @@ import (
 func TestWebDAV(t *testing.T) {
 	cluster := testcluster.Start(t, localcluster.Options{
 		GatewayCount: 2, IsPlaintext: true,
-		Settings: map[string]string{"block.size": "2048", "block.chunker": "fixed", "purge.enabled": "true"},
+		Settings: map[string]string{"block.size": "2048", "block.chunker": "fixed"},
 	})
+	t.Run("restart", func(t *testing.T) { testRestart(t, newFixture(t, cluster)) })
 	for name, test := range map[string]func(*testing.T, fixture){
 		"litmus":                          testLitmus,
 		"rclone":                          testRclone,

@@ -1,10 +1,12 @@
 package webdav
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"path"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/names"
@@ -23,6 +25,9 @@ const (
 )
 
 var errRestored = staleError{errors.New("the former entry at the path was restored")}
+
+// uploadedFile is the source of a PUT or LOCK.
+var uploadedFile = api.FileInfo{FileState: api.FileState{Kind: api.KindFile}}
 
 // destination is the path that receives new content.
 type destination struct {
@@ -80,13 +85,13 @@ func (d *destination) clearOccupant() []api.Operation {
 }
 
 // restoreDisplaced returns the unseen entry that the device has removed from target to that path, and then gives errRestored.
-// It does nothing if there is none, if the new entry has another kind, or if the entry is sourceID, which the request itself brings back.
-func (r *Request) restoreDisplaced(ctx context.Context, target *resource, kind api.Kind, sourceID api.FileID) (err error) {
+// It does nothing if there is none, if source, the new entry, has another kind, or if the request itself moves the entry back.
+func (r *Request) restoreDisplaced(ctx context.Context, target *resource, source api.FileInfo, isMove bool) (err error) {
 	switch displaced, moved := target.Displaced, target.Moved; {
-	case displaced == nil || displaced.Kind != kind || displaced.FileID == sourceID:
+	case displaced == nil || displaced.Kind != source.Kind || isMove && displaced.FileID == source.FileID:
 		return nil
 	case moved != nil:
-		operations := []api.Operation{{Op: api.OpMove, FileID: moved.FileID, BaseRevision: moved.Revision, DestinationParentID: target.ParentID, Destination: path.Base(target.path)}}
+		operations := []api.Operation{{Op: api.OpMove, FileID: moved.FileID, BaseRevision: moved.Revision, Destination: target.path}}
 		if moved.Kind != api.KindDirectory { // The program expects its backup file.
 			operations = append(operations, api.Operation{Op: api.OpCopy, Path: moved.Path, SourceFileID: moved.FileID})
 		}
@@ -101,6 +106,30 @@ func (r *Request) restoreDisplaced(ctx context.Context, target *resource, kind a
 	}
 	r.hasRestored = true
 	return errRestored
+}
+
+// restoreDisplacedDescendants is restoreDisplaced for each path that the files of the directory source would have at target.
+// A program may have emptied the directory at target file by file, which leaves nothing unseen in it.
+func (r *Request) restoreDisplacedDescendants(ctx context.Context, source, target *resource, isMove bool) (outcome error) {
+	hasHistory := target.isDirectory() && target.IsSeen || target.FormerDirectoryID != 0 && target.FormerDirectoryID != source.File.FileID
+	if !source.isDirectory() || !hasHistory {
+		return nil
+	}
+	err := r.visitPages(ctx, source, r.Shards.ListSubtree, operationsPerPage, func(page []api.FileInfo) error {
+		for _, file := range page {
+			descendant, err := r.describePath(ctx, target.path+strings.TrimPrefix(file.Path, source.File.Path), true)
+			if err == nil {
+				err = r.restoreDisplaced(ctx, descendant, file, isMove)
+			}
+			if errors.Is(err, errRestored) {
+				outcome = err
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return cmp.Or(err, outcome)
 }
 
 func (r *Request) undeleteTree(ctx context.Context, root shard.Selector) error {

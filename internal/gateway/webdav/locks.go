@@ -87,7 +87,7 @@ func (r *Request) createEmptyFile(ctx context.Context, target *resource) error {
 	if err := r.checkLeases(target, true); err != nil {
 		return err
 	}
-	if err := r.restoreDisplaced(ctx, target, api.KindFile, 0); err != nil {
+	if err := r.restoreDisplaced(ctx, target, uploadedFile, false); err != nil {
 		return err
 	}
 	result, err := r.commitOperations(ctx, destination{resource: target}.addressOperation(api.Operation{Op: api.OpPut}))

@@ -90,7 +90,7 @@ func (u *upload) commitContent(ctx context.Context, content api.Operation, commi
 			return err
 		}
 	}
-	if err := u.restoreDisplaced(ctx, u.target, api.KindFile, 0); err != nil {
+	if err := u.restoreDisplaced(ctx, u.target, uploadedFile, false); err != nil {
 		return err
 	}
 	// A device that sends the current bytes has seen them.

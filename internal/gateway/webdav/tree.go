@@ -114,14 +114,15 @@ func (t *transfer) runAttempt(ctx context.Context) error {
 	if requested.File != nil && !t.mayOverwrite && !t.hasRestored {
 		return api.NewProblem(api.CodeConflict, "%q exists, and Overwrite is F", t.destinationPath)
 	}
-	var returningID api.FileID
 	if t.isMove {
 		if err := t.checkLeases(source, true); err != nil {
 			return err
 		}
-		returningID = source.File.FileID
 	}
-	if err := t.restoreDisplaced(ctx, requested, source.File.Kind, returningID); err != nil {
+	if err := t.restoreDisplaced(ctx, requested, *source.File, t.isMove); err != nil {
+		return err
+	}
+	if err := t.restoreDisplacedDescendants(ctx, source, requested, t.isMove); err != nil {
 		return err
 	}
 	selected, err := t.selectDestination(ctx, requested)

@@ -32,11 +32,10 @@ func (v *view) answerWebDAVQuery(query *journalpb.Query, answer *journalpb.WebDA
 		if nameOffset > 0 {
 			parent = v.findByPath(rootEntry, query.Path[:nameOffset-1])
 		}
-		if parent == nil || !parent.isDirectory() {
-			return nil
+		if target = nil; parent != nil && parent.isDirectory() {
+			answer.ParentId, answer.AncestorLeases = parent.FileId, v.listAncestorLeases(parent)
+			target = v.findChild(parent, query.Path[nameOffset:])
 		}
-		answer.ParentId, answer.AncestorLeases = parent.FileId, v.listAncestorLeases(parent)
-		target = v.findChild(parent, query.Path[nameOffset:])
 	}
 	device := query.Webdav.GetDevice()
 	if target != nil {
@@ -113,6 +112,9 @@ func (v *view) describeDisplacedEntry(path, device string, answer *journalpb.Web
 		isDisplaced := !current.GetIsPurged() && (current.GetRevision() < removalSeq || current.GetDevice() == device) &&
 			!v.withSeq(removalSeq-1).isTreeSeen(occupant.node, device) && (occupant.isDirectory() || !v.isRevisionSeen(current, device)) &&
 			v.getJournalEntry(removalSeq).GetDevice() == device
+		if occupant.isDirectory() && answer.FormerDirectoryId == 0 {
+			answer.FormerDirectoryId = occupant.FileId
+		}
 		if !isDisplaced {
 			return occupant.isDirectory()
 		}

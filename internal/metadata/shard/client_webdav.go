@@ -37,6 +37,8 @@ type PathDescription struct {
 	DisplacedSeq api.Seq
 	// Moved is the current state of Displaced, or nil if that is deleted.
 	Moved *api.FileInfo
+	// FormerDirectoryID is the last directory at the unoccupied path, or 0.
+	FormerDirectoryID api.FileID
 }
 
 // DescribePath sets IsSeen and Displaced for scope.Device, if that is not empty. An empty path is the root directory.
@@ -57,6 +59,7 @@ func (c *Client) DescribePath(ctx context.Context, scope Scope, path string) (Pa
 	description := PathDescription{
 		Seq: api.Seq(answer.Seq), ParentID: api.FileID(compact.GetParentId()), File: decodeFile(compact.GetEntry()), AncestorLeases: compact.GetAncestorLeases(),
 		IsSeen: compact.GetIsSeen(), Displaced: decodeFile(compact.GetDisplacedEntry()), DisplacedSeq: api.Seq(compact.GetDisplacedSeq()), Moved: decodeFile(compact.GetMovedEntry()),
+		FormerDirectoryID: api.FileID(compact.GetFormerDirectoryId()),
 	}
 	if description.File != nil {
 		description.State, err = getOnlyElement(compact.States, err)

@@ -418,11 +418,12 @@ type WebDAVAnswer struct {
 	AncestorLeases []*Lease       `protobuf:"bytes,4,rep,name=ancestor_leases,json=ancestorLeases,proto3" json:"ancestor_leases,omitempty"` // All of the parent, and the recursive ones above it.
 	IsSeen         bool           `protobuf:"varint,5,opt,name=is_seen,json=isSeen,proto3" json:"is_seen,omitempty"`
 	// The last entry at an unoccupied path, as of displaced_seq, if the device has removed it without having seen it.
-	DisplacedEntry []byte `protobuf:"bytes,6,opt,name=displaced_entry,json=displacedEntry,proto3" json:"displaced_entry,omitempty"`
-	DisplacedSeq   uint64 `protobuf:"varint,7,opt,name=displaced_seq,json=displacedSeq,proto3" json:"displaced_seq,omitempty"`
-	MovedEntry     []byte `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"` // The current state of displaced_entry, unless it is deleted.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	DisplacedEntry    []byte `protobuf:"bytes,6,opt,name=displaced_entry,json=displacedEntry,proto3" json:"displaced_entry,omitempty"`
+	DisplacedSeq      uint64 `protobuf:"varint,7,opt,name=displaced_seq,json=displacedSeq,proto3" json:"displaced_seq,omitempty"`
+	MovedEntry        []byte `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"`                         // The current state of displaced_entry, unless it is deleted.
+	FormerDirectoryId uint64 `protobuf:"varint,9,opt,name=former_directory_id,json=formerDirectoryId,proto3" json:"former_directory_id,omitempty"` // The last directory at an unoccupied path, if no file has been there since.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WebDAVAnswer) Reset() {
@@ -511,6 +512,13 @@ func (x *WebDAVAnswer) GetMovedEntry() []byte {
 	return nil
 }
 
+func (x *WebDAVAnswer) GetFormerDirectoryId() uint64 {
+	if x != nil {
+		return x.FormerDirectoryId
+	}
+	return 0
+}
+
 var File_internal_metadata_journal_journalpb_webdav_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
@@ -553,7 +561,7 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\rseen_revision\x18\a \x01(\x04R\fseenRevision\"@\n" +
 	"\vWebDAVQuery\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\x04R\afileIds\x12\x16\n" +
-	"\x06device\x18\x02 \x01(\tR\x06device\"\xc6\x02\n" +
+	"\x06device\x18\x02 \x01(\tR\x06device\"\xf6\x02\n" +
 	"\fWebDAVAnswer\x127\n" +
 	"\x06states\x18\x01 \x03(\v2\x1f.tessera.journal.v1.WebDAVStateR\x06states\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x1b\n" +
@@ -563,7 +571,8 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\x0fdisplaced_entry\x18\x06 \x01(\fR\x0edisplacedEntry\x12#\n" +
 	"\rdisplaced_seq\x18\a \x01(\x04R\fdisplacedSeq\x12\x1f\n" +
 	"\vmoved_entry\x18\b \x01(\fR\n" +
-	"movedEntryBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
+	"movedEntry\x12.\n" +
+	"\x13former_directory_id\x18\t \x01(\x04R\x11formerDirectoryIdBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_metadata_journal_journalpb_webdav_proto_rawDescOnce sync.Once

@@ -419,6 +419,11 @@ func (m *WebDAVAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormerDirectoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerDirectoryId))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.MovedEntry) > 0 {
 		i -= len(m.MovedEntry)
 		copy(dAtA[i:], m.MovedEntry)
@@ -675,6 +680,9 @@ func (m *WebDAVAnswer) SizeVT() (n int) {
 	l = len(m.MovedEntry)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormerDirectoryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerDirectoryId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1924,6 +1932,25 @@ func (m *WebDAVAnswer) UnmarshalVT(dAtA []byte) error {
 				m.MovedEntry = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerDirectoryId", wireType)
+			}
+			m.FormerDirectoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerDirectoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3225,6 +3252,25 @@ func (m *WebDAVAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MovedEntry = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerDirectoryId", wireType)
+			}
+			m.FormerDirectoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerDirectoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
