@@ -62,7 +62,7 @@ func measureProvisioning(b *testing.B, userCount int) {
 		return "POST", "Users", formatSCIMResource("User", fmt.Sprintf(`"userName": %q, "externalId": "%d", "name": {"givenName": "Ana", "familyName": "Ode"},
 			"emails": [{"type": "work", "value": %[1]q}]`, formatName(index), index)), formatID(index)
 	})
-	measureStep("find", userCount, connectionCount, func(index int) (_, _, _, _ string) {
+	measureStep("find-1000", 1000, connectionCount, func(index int) (_, _, _, _ string) {
 		return "GET", "Users?filter=" + url.QueryEscape(`userName eq "`+formatName(index)+`"`), "", formatID(index)
 	})
 	measureStep("scan", 1, 1, func(int) (_, _, _, _ string) {
@@ -81,7 +81,7 @@ func measureProvisioning(b *testing.B, userCount int) {
 		return "PATCH", group, formatSCIMPatch(`{"op": "Add", "path": "members", "value": [` + strings.Join(members, ",") + `]}`), ""
 	})
 	measureStep("read-group", 1, 1, func(int) (_, _, _, _ string) { return "GET", group, "", formatID(userCount - 1) })
-	measureStep("deactivate-100", 100, 1, func(index int) (_, _, _, _ string) {
+	measureStep("deactivate-20", 20, 1, func(index int) (_, _, _, _ string) {
 		return "PATCH", "Users/" + formatID(index), formatSCIMPatch(`{"op": "replace", "value": {"active": false}}`), `"active":false`
 	})
 }
