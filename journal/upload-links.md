@@ -47,5 +47,8 @@ The cap is on all bytes that a link has ever received, at twice its limit. A cap
 
 The charge, one Raft command for each batch, does not show beside the spread. The slowest runs were not profiled.
 
-Chromium was timed on a busy machine, with a sparse file.
+Chromium sent 50 GB once, in a phone's viewport, on a machine with a load of 40 to 150. The gateway was killed at 10%, and the page was reloaded at 20%.
+The file was saved after 16.6 minutes, of which the browser's second read took 3.6. After the reload it sent 9,536 of 11,921 batches, and the stored block list matched the file.
+The script heap stayed near 100 MB, but one sample had 740 MB while the sent part was hashed again. No real phone was tried.
+The file repeated 61 distinct blocks, because the disk could not hold three copies. The browser sent them all, but the disks and the link's count of received bytes saw few.
 A first attempt reached less than 20 MB/s. The test driver had the DevTools network domain enabled, which copies each request body to it.
