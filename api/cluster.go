@@ -75,6 +75,10 @@ type RepairProgress struct {
 	BytesPerSecond float64 `json:"bytes_per_s"`
 	// RemainingSeconds is an estimate. It is absent without a backlog or a measured rate.
 	RemainingSeconds float64 `json:"remaining_s,omitempty"`
+	// SecondsUntilStart estimates when the next storage node that is down will be replaced. It is absent if none will be.
+	SecondsUntilStart float64 `json:"starts_in_s,omitempty"`
+	// IsSuspended is true while a mass failure keeps the nodes that are down from being replaced.
+	IsSuspended bool `json:"is_suspended,omitempty"`
 }
 
 // RebalanceProgress describes the planned moves of partitions: drains, growth and relief of nearly full disks.

@@ -2727,6 +2727,12 @@ components:
         remaining_s:
           description: An estimate. It is absent without a backlog or a measured rate.
           type: number
+        starts_in_s:
+          description: An estimate of the time until the next storage node that is down is replaced. It is absent if none will be.
+          type: number
+        is_suspended:
+          description: A mass failure keeps the nodes that are down from being replaced.
+          type: boolean
     RebalanceProgress:
       description: "The planned moves of partitions: drains, growth and relief of nearly full disks."
       type: object

@@ -78,11 +78,15 @@ func writeClusterSummary(output io.Writer, cluster api.Cluster) {
 }
 
 func formatRepairProgress(repair api.RepairProgress) string {
-	if repair.PendingBlocks == 0 {
-		return "no backlog"
+	var start string
+	if repair.SecondsUntilStart > 0 {
+		start = "; a node that is down is replaced in " + formatEstimate(repair.SecondsUntilStart)
 	}
-	return fmt.Sprintf("%d blocks (%s) pending at %s/s, %s remaining",
-		repair.PendingBlocks, humanize.IBytes(repair.PendingBytes), humanize.IBytes(uint64(repair.BytesPerSecond)), formatEstimate(repair.RemainingSeconds))
+	if repair.PendingBlocks == 0 {
+		return "no backlog" + start
+	}
+	return fmt.Sprintf("%d blocks (%s) pending at %s/s, %s remaining%s",
+		repair.PendingBlocks, humanize.IBytes(repair.PendingBytes), humanize.IBytes(uint64(repair.BytesPerSecond)), formatEstimate(repair.RemainingSeconds), start)
 }
 
 // formatEstimate formats a duration in seconds, of which 0 means unknown.

@@ -54,6 +54,7 @@ func (s *Survey) sumRepairProgress() api.RepairProgress {
 	if progress.BytesPerSecond > 0 {
 		progress.RemainingSeconds = float64(progress.PendingBytes) / progress.BytesPerSecond
 	}
+	progress.SecondsUntilStart, progress.IsSuspended = s.estimateRepairStart()
 	return progress
 }
 

@@ -8,6 +8,8 @@ const MAX_REPORT_AGE_MS = 8000;
 
 const sumField = (items, field) => items.reduce((total, item) => total + item[field], 0);
 
+const formatDuration = (seconds) => seconds < 120 ? `${Math.ceil(seconds)} s` : `${Math.round(seconds / 60)} min`;
+
 const createProgress = (label, value, max) => createElement('progress', {value, max: max || 1, 'aria-label': label});
 
 const createMetric = (title, value, ...details) =>
@@ -25,6 +27,8 @@ function createRepairMetric({partitions, repair}) {
   const remainingTime = repair.remaining_s ? `, about ${Math.ceil(repair.remaining_s)} s left` : '';
   return createMetric('Repair', `${partitions.healthy} of ${partitions.total}`, createProgress('Healthy partitions', partitions.healthy, partitions.total),
     createHint(`partitions are healthy; ${partitions.reconciling} reconciling, ${partitions.degraded} degraded, ${partitions.critical} critical`),
+    repair.starts_in_s > 0 && createHint(`Repair starts in about ${formatDuration(repair.starts_in_s)}, unless the storage node that is down returns.`),
+    repair.is_suspended && createHint('So many nodes are down that repair waits for their return. Only partitions with one copy are repaired.'),
     repair.pending_blocks > 0 && createHint(`${formatSize(repair.pending_bytes)} to copy at ${formatSize(repair.bytes_per_s)}/s${remainingTime}`));
 }
 
