@@ -20,6 +20,7 @@ import (
 func TestUploadControls(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Settings: map[string]string{"block.size": "4194304"}})
 	t.Run("an old download, an identical file and a lock", f.testUploadOfExistingName)
+	t.Run("a name that exists is noticed after free ones", f.testExistingNameAfterFreeOnes)
 	t.Run("folders are dropped with empty ones, or picked", f.testDirectoryUploads)
 	t.Run("an upload continues after a stall and an outage", f.testInterruptedUpload)
 	t.Run("all uploads are canceled, and the panel covers no row", f.testCancelAll)
@@ -49,6 +50,19 @@ func (f fixture) testUploadOfExistingName(t *testing.T) {
 	p.waitForText("bob has locked this file")
 	p.activateControl("Replace")
 	p.waitForText("Another user has locked the file.")
+}
+
+func (f fixture) testExistingNameAfterFreeOnes(t *testing.T) {
+	p := f.openProject(t, "Mixed")
+	paths := p.writeLocalFiles(12)
+	p.writeRemoteFile("C0006.MP4", 0, "another clip")
+	p.writeRemoteFile("C0011.MP4", 0, paths[11])
+	p.pickFiles(paths...)
+	p.waitForText("C0006.MP4 already exists")
+	p.activateControl("Skip")
+	p.waitForText("1 skipped · 1 already on the server · 10 saved")
+	require.Equal(t, "another clip", p.readRemoteFile("C0006.MP4"))
+	require.Len(t, p.listRemotePaths(""), len(paths))
 }
 
 func (f fixture) testDirectoryUploads(t *testing.T) {

@@ -8,7 +8,7 @@ import {Problem, formatNamespaceURL, readNamespace, sendRequest, sendWithRetries
 import {sendWithStallTimeout} from './transfers.js';
 import {deleteCheckpoints, readCheckpoint, writeCheckpoint} from './upload-checkpoints.js';
 
-const MAX_SINGLE_REQUEST_BYTES = 1 << 20;
+export const MAX_SINGLE_REQUEST_BYTES = 1 << 20;
 const BATCH_BYTES = 4 << 20;
 const PARALLEL_BATCH_COUNT = 3;
 const PAGE_LENGTH = 1024;

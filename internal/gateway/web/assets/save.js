@@ -6,7 +6,7 @@
 
 import {Problem, findEntry, formatNamespaceURL, readNamespace, readSeq, sendRequest, sendWithRetries} from './api.js';
 import {hasUnseenEdit, readBase, readEdits, recordBase} from './bases.js';
-import {hasSameContent, prepareContent} from './content.js';
+import {MAX_SINGLE_REQUEST_BYTES, hasSameContent, prepareContent} from './content.js';
 import {describeError} from './errors.js';
 import {joinPath} from './format.js';
 import {sendWithStallTimeout} from './transfers.js';
@@ -201,15 +201,30 @@ async function chooseForGroup(upload, originals, chooseReplacement) {
 }
 
 /**
+ * Returns the entry that has the name of each upload, or null. After a name that was free, it assumes that of the next small
+ * file to be free too, which saves three round trips of four. The server refuses the save if that is wrong.
+ * @param {Upload[]} uploads
+ * @param {boolean} isFirstAttempt
+ */
+async function findOriginals(uploads, isFirstAttempt) {
+  const [primary] = uploads;
+  if (isFirstAttempt && primary.selection.wasLastNameFree && uploads.length === 1 && primary.content.size <= MAX_SINGLE_REQUEST_BYTES) return [null];
+  const originals = await Promise.all(uploads.map(({content: {name}}) => findSibling(primary, name)));
+  primary.selection.wasLastNameFree = !originals.some(Boolean);
+  return originals;
+}
+
+/**
  * Returns null if another save has taken a name meanwhile.
  * @param {Upload[]} uploads
  * @param {(file: FileInfo, upload: Upload) => Promise<Choice>} chooseReplacement
+ * @param {boolean} isFirstAttempt
  * @returns {Promise<Outcome | null>}
  */
-async function attemptSave(uploads, chooseReplacement) {
+async function attemptSave(uploads, chooseReplacement, isFirstAttempt) {
   const [primary] = uploads;
   if (primary.unansweredRequest) return putFiles(uploads, primary.unansweredRequest);
-  const originals = await Promise.all(uploads.map(({content: {name}}) => findSibling(primary, name)));
+  const originals = await findOriginals(uploads, isFirstAttempt);
   const existing = originals.filter((original) => original !== null);
   if ((await Promise.all(uploads.map((upload, index) => hasSameContent(upload, originals[index])))).every(Boolean)) {
     for (const original of existing) recordBase(primary.identity.user, primary.namespace, original);
@@ -234,7 +249,7 @@ async function attemptSave(uploads, chooseReplacement) {
 export async function saveFiles(uploads, chooseReplacement) {
   try {
     for (let attempt = 0; attempt < MAX_SAVE_ATTEMPTS; attempt++) {
-      const outcome = await attemptSave(uploads, chooseReplacement);
+      const outcome = await attemptSave(uploads, chooseReplacement, attempt === 0);
       if (!outcome) continue;
       for (const member of uploads) delete member.transfer;
       return outcome;

@@ -26,7 +26,7 @@ const BADGE_LABELS = {
 /** @typedef {{label: string, openFile: () => Promise<File>}} LocalFile label is the path of the file within its selection. */
 /**
  * The files of one drop or pick. choice is the answer for all of them. It replaces no revision after choiceSeq.
- * @typedef {{choice?: Choice, choiceSeq?: number}} Selection
+ * @typedef {{choice?: Choice, choiceSeq?: number, wasLastNameFree?: boolean}} Selection
  */
 
 /** @type {Set<() => Promise<void>>} */
@@ -168,7 +168,7 @@ function enqueueGroup(namespace, resolveDirectory, group, selection) {
     uploads ??= (await Promise.all(group.map(({openFile}) => openFile()))).map((content) => {
       const offset = totalBytes;
       progress.max = (totalBytes += content.size) || 1;
-      return {namespace, identity, resolveDirectory, content, signal, onProgress: (byteCount) => { progress.value = offset + byteCount; }};
+      return {namespace, identity, resolveDirectory, selection, content, signal, onProgress: (byteCount) => { progress.value = offset + byteCount; }};
     });
     if (session.identity?.user === identity.user) for (const upload of uploads) upload.identity = session.identity; // The user may have signed in again.
     return saveFiles(uploads, (existing, upload) => chooseReplacement(existing, upload, selection));
