@@ -117,6 +117,7 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 	restoreBackup(t, cluster)
 	replayExchanges(t, cluster, recorded.Revisions)
 	verifyAuditOutbox(t, cluster)
+	verifyUsage(t, cluster)
 	verifyBootstrapPlan(t, cluster)
 }
 
