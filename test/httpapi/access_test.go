@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,7 +51,10 @@ func testRoles(_ *testing.T, owner *device) {
 	}
 	for _, request := range append(reads, writes...) {
 		request.sendAs(former).requireProblem(404, "namespace_not_found")
-		request.sendAs(owner.withToken(owner.cluster.AdminToken)).requireProblem(404, "namespace_not_found")
+		// TestAdministration covers what an administrator may do without a membership.
+		if isAdministrable := strings.HasPrefix(request.path, prefix+"/members") || request.path == prefix+"/locks"; !isAdministrable {
+			request.sendAs(owner.withToken(owner.cluster.AdminToken)).requireProblem(404, "namespace_not_found")
+		}
 		request.sendAs(owner.withToken("")).requireProblem(401, "unauthenticated")
 		request.sendAs(owner.withToken(owner.token+"X")).requireProblem(401, "unauthenticated")
 	}
