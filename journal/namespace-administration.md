@@ -14,4 +14,4 @@ To hand over the project of someone who had left, an administrator had to create
   The head now has the time of the rename, and a renamed namespace never wins over one that had the name before.
 - **The refusal of an archived namespace is recorded,** like that of a lock, so it is final for its key and released clients handle it. That of a quota is not, so clients cancel the key as they do for `storage_full`.
 
-
+[usage-and-quotas](usage-and-quotas.md#measurements) has the times.

@@ -37,3 +37,4 @@ a version whose successor was lost in the restore is current again, and is kept,
 
 `TestUsageQuotasAndSupersededPurgesMatchModel` compares the plan with a naive model, and then asks the state machine to purge every revision, in random order. Only the planned ones may go.
 
+[usage-and-quotas](usage-and-quotas.md#measurements) has the times.

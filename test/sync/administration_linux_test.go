@@ -15,6 +15,7 @@ import (
 var administrationScenarios = map[string]scenario{
 	"ArchivedAndRenamedNamespace": testArchivedAndRenamedNamespace,
 	"QuotaAndSupersededPurge":     testQuotaAndSupersededPurge,
+	"OfflineEditOfPurgedVersion":  testOfflineEditOfPurgedVersion,
 	"ImportOverQuota":             testImportOverQuota,
 }
 
@@ -81,6 +82,24 @@ func testQuotaAndSupersededPurge(t *testing.T, ana, ben *device) {
 	require.Contains(t, ana.runCLI(0, "log", id+":cut"), "(content purged)")
 	_, err = ana.ReadFile(t.Context(), ana.namespace, "cut", 0)
 	require.NoError(t, err, "a restore to a purged version keeps the file")
+}
+
+func testOfflineEditOfPurgedVersion(t *testing.T, ana, ben *device) {
+	const overwriteAll = "mkdir -p edit.fcpbundle; for name in edited moved edit.fcpbundle/index; do head -c 5000000 /dev/urandom > $name; done"
+	ana.runShell(overwriteAll)
+	ana.syncOnce(0)
+	ben.syncOnce(0)
+	expectedSums := strings.Fields(ben.runShell("echo ben | tee -a edited edit.fcpbundle/index >/dev/null; mv moved renamed; sha256sum edited edit.fcpbundle/index | cut -c-64"))
+	for range 2 {
+		ana.runShell(overwriteAll)
+		ana.syncOnce(0)
+	}
+	expectedSums = append(expectedSums, strings.Fields(ana.runShell("sha256sum edited moved edit.fcpbundle/index | cut -c-64"))...)
+	require.Contains(t, ana.runAdministratorCLI("purge", ana.namespace.String(), "--superseded", "--older-than", "0s", "--yes"), "Purged 6 versions")
+
+	startBoth(ana, ben)
+	requireConvergence(ana, ben)
+	require.Subset(t, strings.Fields(ana.runShell("find . -name .tessera -prune -o -type f -exec sha256sum {} + | cut -c-64")), expectedSums)
 }
 
 func testImportOverQuota(t *testing.T, ana, _ *device) {
