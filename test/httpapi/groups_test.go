@@ -33,6 +33,7 @@ func TestGroupsExpiryAndLimitedDevices(t *testing.T) {
 		"each loss of access ends every path":         testLossOfGroupAccess,
 		"a stream resumes through another membership": testRemainingMembership,
 		"an expiry ends a stream and is audited":      testMembershipExpiry,
+		"a split keeps groups and expiries":           testGroupsAfterSplit,
 		"a limited device can do nothing else":        testLimitedDevice,
 		"a device shows its last use":                 testLastUse,
 	} {
@@ -183,6 +184,19 @@ func testMembershipExpiry(t *testing.T, owner *device) {
 	groupUser.send("GET", prefix, nil).requireProblem(404, "namespace_not_found")
 	require.Equal(t, object{"members": []any{object{"user": owner.user, "role": "owner"}}}, owner.send("GET", prefix+"/members", nil).requireJSON(200))
 	testcluster.WaitUntil(t, "the expiry is audited", func() bool {
+		return slices.Contains(owner.listAuditDetails("namespace.unshare"), any(user.user+" expired"))
+	})
+}
+
+func testGroupsAfterSplit(t *testing.T, owner *device) {
+	id, prefix := owner.createNamespace()
+	user, groupUser := owner.createUser(), owner.createUser()
+	owner.send("PUT", prefix+"/groups/"+owner.createGroup(groupUser), object{}).requireStatus(200)
+	owner.send("PUT", prefix+"/members/"+user.user, object{"lifetime_s": 4}).requireStatus(200)
+	owner.send("POST", "/v1/cluster/splits", object{"namespace": id}).requireStatus(200)
+	groupUser.createFile(prefix, "file", "content")
+	require.Contains(t, collectField(groupUser.send("GET", "/v1/namespaces", nil).requireJSON(200)["namespaces"], "id"), id)
+	testcluster.WaitUntil(t, "a leader has removed the expired member", func() bool {
 		return slices.Contains(owner.listAuditDetails("namespace.unshare"), any(user.user+" expired"))
 	})
 }
