@@ -128,6 +128,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Search by name, and thumbnails](name-search.md)
 - [Web interface, sign-in and share links](web-interface.md)
 - [Browser actions apply to what was shown](browser-shown-state.md)
+- [Sorted listings and resumable uploads in the browser](browser-listings-and-uploads.md)
 - [Only a gateway's response settles a request](foreign-responses.md)
 - [Falling back from the channel and the event stream](transport-fallback.md)
 - [Transfers through a proxy that buffers](buffering-proxies.md)
