@@ -24,7 +24,10 @@ list_packages = $(filter-out $(shell go list -tags faults $(2)),$(shell go list 
 build:
 	go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
-test: test-units test-simulations test-clusters
+# The first targets use every core, so the tests with time bounds start after them. CI adds targets to each phase.
+test:
+	$(MAKE) --jobs $(TEST_PARALLELISM) test-units test-simulations $(EXTRA_UNIT_TARGETS)
+	$(MAKE) --jobs $(TEST_PARALLELISM) test-clusters $(EXTRA_CLUSTER_TARGETS)
 
 test-units:
 	@go test -race -tags faults -timeout 60m $(call list_packages,./...,./test/... $(SIMULATIONS))
