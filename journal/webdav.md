@@ -33,7 +33,8 @@ Only a removal with `If-Match` needs a new record, because nothing else shows th
 
 So the check walks back to the last write of the content, and every revision on the way must be the device's.
 
-A directory that a program empties file by file has nothing unseen left, and the first version let a `MOVE` of a new tree replace it. If the destination is or was a directory, each path of the source is now checked, at one read per entry.
+A directory that a program empties file by file has nothing unseen left, and the first version let a `MOVE` of a new tree replace it. If the destination is or was a directory, each path of the source is now checked, at one read per file.
+Random sequences of requests (`go test ./test/webdav -run /random -seeds 1000`) then found, at the eleventh seed, that the device's own directory at the file's path hid the removed file from a `COPY` over it. The query now looks past directories.
 
 rclone compares the size at the path after an upload, deletes the file if it differs, and tries three times. By the rule alone that would end with three conflict copies and a deleted original.
 A device's saves of one day therefore update one copy, and the device cannot delete the original while that copy is open.

@@ -57,6 +57,12 @@ func testUnseenRevisions(t *testing.T, f fixture) {
 			ben.requireStatus(204, "DELETE", d+"cut.txt", "")
 			ben.createFile(d+"cut.txt", "new")
 		},
+		"delete-mkcol-move": func(d string) {
+			ben.createFile(d+"tmp", "new")
+			ben.requireStatus(204, "DELETE", d+"cut.txt", "")
+			ben.requireStatus(201, "MKCOL", d+"cut.txt", "")
+			ben.requireTransfer(201, "MOVE", d+"tmp", d+"cut.txt")
+		},
 		"backup-move": func(d string) {
 			ben.createFile(d+"tmp", "new")
 			ben.requireTransfer(201, "MOVE", d+"cut.txt", d+"bak")
@@ -148,6 +154,11 @@ func testUnseenDirectories(t *testing.T, f fixture) {
 			f.ben.requireStatus(204, "DELETE", d+"deck/slide", "")
 			f.ben.requireStatus(204, "DELETE", d+"deck", "")
 		},
+		"empty-file": func(d string) {
+			f.ben.requireStatus(204, "DELETE", d+"deck/slide", "")
+			f.ben.requireStatus(204, "DELETE", d+"deck", "")
+			f.ben.createFile(d+"deck", "own")
+		},
 		"move-out-delete": func(d string) {
 			f.ben.requireTransfer(201, "MOVE", d+"deck/slide", "backup")
 			f.ben.requireStatus(204, "DELETE", d+"deck", "")
@@ -163,7 +174,7 @@ func testUnseenDirectories(t *testing.T, f fixture) {
 		f.ben.requireTransfer(201, "MOVE", d+"tmp", d+"deck")
 		assert.Equal(t, contentByPath{"deck/slide": "old", "deck!/slide": "new"}, f.ana.readFiles(d), name)
 	}
-	assert.Equal(t, 6, f.countConflicts(t))
+	assert.Equal(t, 7, f.countConflicts(t))
 }
 
 func testRestart(t *testing.T, f fixture) {

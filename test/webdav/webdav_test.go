@@ -31,6 +31,7 @@ func TestWebDAV(t *testing.T) {
 		"unseen revisions":                testUnseenRevisions,
 		"seen revisions":                  testSeenRevisions,
 		"unseen directories":              testUnseenDirectories,
+		"random requests":                 testRandomRequests,
 		"save during an upload":           testSaveDuringUpload,
 		"interrupted upload":              testInterruptedUpload,
 		"locks":                           testLocks,

@@ -88,6 +88,9 @@ func (r *Request) hasCurrentETag(target *resource) bool {
 
 // checkConditions evaluates If-Match, If-None-Match and If. target is at the request's URL. If-Match may name the destination of a COPY or MOVE instead.
 func (r *Request) checkConditions(ctx context.Context, target *resource, others ...*resource) error {
+	if r.hasRestored {
+		return nil
+	}
 	known := append([]*resource{target}, others...)
 	isListed := func(tags []string, candidate *resource) bool {
 		return candidate.File != nil && (slices.Contains(tags, "*") || slices.Contains(tags, r.formatETag(candidate.File)))
@@ -96,7 +99,7 @@ func (r *Request) checkConditions(ctx context.Context, target *resource, others 
 	if len(r.HTTP.Header.Values("If-Match")) > 0 && !slices.ContainsFunc(known, func(candidate *resource) bool { return isListed(ifMatch, candidate) }) {
 		return api.NewProblem(api.CodeConflict, "If-Match does not name the current revision of %q", target.path)
 	}
-	if isListed(r.listHeaderTags("If-None-Match"), target) && !r.hasRestored {
+	if isListed(r.listHeaderTags("If-None-Match"), target) {
 		return api.NewProblem(api.CodeConflict, "%q exists, and matches If-None-Match", target.path)
 	}
 	for _, list := range r.conditions {

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/names"
@@ -21,13 +24,14 @@ const (
 	// maxCopyNames bounds the conflict copies of one file, device and day.
 	maxCopyNames = 100
 	// operationsPerPage keeps a commit of many files within api.MaxRefsPerCommit, unless they average over 128 blocks.
-	operationsPerPage = 256
+	operationsPerPage  = 256
+	maxConcurrentReads = 32
 )
 
 var errRestored = staleError{errors.New("the former entry at the path was restored")}
 
 // uploadedFile is the source of a PUT or LOCK.
-var uploadedFile = api.FileInfo{FileState: api.FileState{Kind: api.KindFile}}
+var uploadedFile = &api.FileInfo{FileState: api.FileState{Kind: api.KindFile}}
 
 // destination is the path that receives new content.
 type destination struct {
@@ -36,9 +40,11 @@ type destination struct {
 	conflictOf api.FileID
 }
 
+func (r *Request) hasSeen(target *resource) bool { return target.IsSeen || r.hasCurrentETag(target) }
+
 // selectDestination returns requested or, if that has an unseen occupant, its conflict copy.
 func (r *Request) selectDestination(ctx context.Context, requested *resource) (destination, error) {
-	if requested.File == nil || requested.IsSeen || r.hasCurrentETag(requested) {
+	if requested.File == nil || r.hasSeen(requested) {
 		return destination{resource: requested}, nil
 	}
 	conflictCopy, err := r.findConflictCopy(ctx, requested)
@@ -84,12 +90,14 @@ func (d *destination) clearOccupant() []api.Operation {
 	return []api.Operation{deletion}
 }
 
-// restoreDisplaced returns the unseen entry that the device has removed from target to that path, and then gives errRestored.
-// It does nothing if there is none, if source, the new entry, has another kind, or if the request itself moves the entry back.
-func (r *Request) restoreDisplaced(ctx context.Context, target *resource, source api.FileInfo, isMove bool) (err error) {
+// hasDisplaced reports whether source would take the path of an unseen entry that the device has removed from t.
+func (t *resource) hasDisplaced(source *api.FileInfo, isMove bool) bool {
+	return t.Displaced != nil && t.Displaced.Kind == source.Kind && (!isMove || t.Displaced.FileID != source.FileID)
+}
+
+// restoreDisplaced returns the displaced entry of target, which is unoccupied, to its path. It gives errRestored on success.
+func (r *Request) restoreDisplaced(ctx context.Context, target *resource) (err error) {
 	switch displaced, moved := target.Displaced, target.Moved; {
-	case displaced == nil || displaced.Kind != source.Kind || isMove && displaced.FileID == source.FileID:
-		return nil
 	case moved != nil:
 		operations := []api.Operation{{Op: api.OpMove, FileID: moved.FileID, BaseRevision: moved.Revision, Destination: target.path}}
 		if moved.Kind != api.KindDirectory { // The program expects its backup file.
@@ -108,28 +116,56 @@ func (r *Request) restoreDisplaced(ctx context.Context, target *resource, source
 	return errRestored
 }
 
-// restoreDisplacedDescendants is restoreDisplaced for each path that the files of the directory source would have at target.
-// A program may have emptied the directory at target file by file, which leaves nothing unseen in it.
-func (r *Request) restoreDisplacedDescendants(ctx context.Context, source, target *resource, isMove bool) (outcome error) {
-	hasHistory := target.isDirectory() && target.IsSeen || target.FormerDirectoryID != 0 && target.FormerDirectoryID != source.File.FileID
-	if !source.isDirectory() || !hasHistory {
+// restoreDisplacedTree restores what source and, for a directory, its files would replace at target and beneath it: a program may
+// have emptied a directory file by file. It first deletes the occupant of target, which the request was to overwrite.
+func (r *Request) restoreDisplacedTree(ctx context.Context, source, target *resource, isMove bool) (outcome error) {
+	restoreEntry := func(displaced *resource) error {
+		if target.File == nil {
+			return r.restoreDisplaced(ctx, displaced)
+		}
+		r.hasRestored = true
+		return cmp.Or[error](r.deleteOccupant(ctx, target), errRestored)
+	}
+	switch {
+	case target.File != nil && !r.hasSeen(target):
+		return nil
+	case target.hasDisplaced(source.File, isMove):
+		return restoreEntry(target)
+	case !source.isDirectory() || target.File == nil && !target.HasFormerOccupant:
 		return nil
 	}
 	err := r.visitPages(ctx, source, r.Shards.ListSubtree, operationsPerPage, func(page []api.FileInfo) error {
-		for _, file := range page {
-			descendant, err := r.describePath(ctx, target.path+strings.TrimPrefix(file.Path, source.File.Path), true)
-			if err == nil {
-				err = r.restoreDisplaced(ctx, descendant, file, isMove)
-			}
-			if errors.Is(err, errRestored) {
-				outcome = err
-			} else if err != nil {
+		page = slices.DeleteFunc(page, func(file api.FileInfo) bool { return file.Kind == api.KindDirectory })
+		descendants, reads := make([]*resource, len(page)), new(errgroup.Group)
+		reads.SetLimit(maxConcurrentReads)
+		for index, file := range page {
+			reads.Go(func() (err error) {
+				descendants[index], err = r.describePath(ctx, target.path+strings.TrimPrefix(file.Path, source.File.Path), true)
 				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		for index, descendant := range descendants {
+			if descendant.hasDisplaced(&page[index], isMove) {
+				if outcome = restoreEntry(descendant); target.File != nil || !errors.Is(outcome, errRestored) {
+					return outcome
+				}
 			}
 		}
 		return nil
 	})
 	return cmp.Or(err, outcome)
+}
+
+// deleteOccupant deletes the entry at target unless it has changed.
+func (r *Request) deleteOccupant(ctx context.Context, target *resource) error {
+	if err := r.recordSeenRevision(ctx, target); err != nil {
+		return err
+	}
+	_, err := r.commitOperations(ctx, target.newOperation(api.OpDelete))
+	return err
 }
 
 func (r *Request) undeleteTree(ctx context.Context, root shard.Selector) error {

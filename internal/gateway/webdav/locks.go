@@ -58,7 +58,7 @@ func (r *Request) lockResource(ctx context.Context) error {
 	var target *resource
 	status := http.StatusOK
 	err = retryStale(func() (err error) {
-		if target, err = r.describeCreatable(ctx, r.path); err != nil {
+		if target, err = r.describeCreatable(ctx, r.path, true); err != nil {
 			return err
 		}
 		if err := r.checkConditions(ctx, target); err != nil || target.File != nil {
@@ -87,8 +87,8 @@ func (r *Request) createEmptyFile(ctx context.Context, target *resource) error {
 	if err := r.checkLeases(target, true); err != nil {
 		return err
 	}
-	if err := r.restoreDisplaced(ctx, target, uploadedFile, false); err != nil {
-		return err
+	if target.hasDisplaced(uploadedFile, false) {
+		return r.restoreDisplaced(ctx, target)
 	}
 	result, err := r.commitOperations(ctx, destination{resource: target}.addressOperation(api.Operation{Op: api.OpPut}))
 	if err == nil {

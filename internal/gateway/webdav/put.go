@@ -51,7 +51,7 @@ func (r *Request) putFile(ctx context.Context) error {
 }
 
 func (u *upload) describeTarget(ctx context.Context) (err error) {
-	if u.target, err = u.describeCreatable(ctx, u.path); err != nil {
+	if u.target, err = u.describeCreatable(ctx, u.path, true); err != nil {
 		return err
 	}
 	if u.target.isDirectory() {
@@ -90,8 +90,8 @@ func (u *upload) commitContent(ctx context.Context, content api.Operation, commi
 			return err
 		}
 	}
-	if err := u.restoreDisplaced(ctx, u.target, uploadedFile, false); err != nil {
-		return err
+	if u.target.hasDisplaced(uploadedFile, false) {
+		return u.restoreDisplaced(ctx, u.target)
 	}
 	// A device that sends the current bytes has seen them.
 	u.target.IsSeen = u.target.IsSeen || hasContent(u.target.File, content)

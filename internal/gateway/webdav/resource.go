@@ -60,8 +60,8 @@ func (r *Request) describeExisting(ctx context.Context, path string, isForWrite 
 }
 
 // describeCreatable is describePath for a path whose parent must exist.
-func (r *Request) describeCreatable(ctx context.Context, path string) (*resource, error) {
-	target, err := r.describePath(ctx, path, true)
+func (r *Request) describeCreatable(ctx context.Context, path string, isForWrite bool) (*resource, error) {
+	target, err := r.describePath(ctx, path, isForWrite)
 	switch {
 	case err != nil:
 		return nil, err

@@ -18,7 +18,7 @@ func (r *Request) createCollection(ctx context.Context) error {
 		return newStatusProblem(http.StatusUnsupportedMediaType, "MKCOL accepts no request body")
 	}
 	return retryStale(func() error {
-		target, err := r.describeCreatable(ctx, r.path)
+		target, err := r.describeCreatable(ctx, r.path, false)
 		if err != nil {
 			return err
 		}
@@ -55,10 +55,7 @@ func (r *Request) deleteResource(ctx context.Context) error {
 		if conflictCopy.conflictOf != 0 && conflictCopy.File != nil {
 			return api.NewProblem(api.CodeInvalidState, "this device's version of %q is saved as %q; resolve that conflict before deleting the other version", r.path, conflictCopy.path)
 		}
-		if err := r.recordSeenRevision(ctx, target); err != nil {
-			return err
-		}
-		if _, err := r.commitOperations(ctx, target.newOperation(api.OpDelete)); err != nil {
+		if err := r.deleteOccupant(ctx, target); err != nil {
 			return err
 		}
 		return r.writeStatus(http.StatusNoContent)
@@ -99,12 +96,12 @@ func (t *transfer) runAttempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	requested, err := t.describeCreatable(ctx, t.destinationPath)
+	requested, err := t.describeCreatable(ctx, t.destinationPath, true)
 	if err != nil {
 		return err
 	}
 	if isRespelling := t.isMove && t.path != t.destinationPath && requested.File != nil && requested.File.FileID == source.File.FileID; isRespelling {
-		requested.File = nil
+		requested.File, requested.Displaced, requested.HasFormerOccupant = nil, nil, false
 	} else if isWithin(t.path, t.destinationPath) || isWithin(t.destinationPath, t.path) {
 		return api.NewProblem(api.CodeForbidden, "one of %q and %q contains the other", t.path, t.destinationPath)
 	}
@@ -119,10 +116,7 @@ func (t *transfer) runAttempt(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := t.restoreDisplaced(ctx, requested, *source.File, t.isMove); err != nil {
-		return err
-	}
-	if err := t.restoreDisplacedDescendants(ctx, source, requested, t.isMove); err != nil {
+	if err := t.restoreDisplacedTree(ctx, source, requested, t.isMove); err != nil {
 		return err
 	}
 	selected, err := t.selectDestination(ctx, requested)

@@ -62,7 +62,7 @@ type Request struct {
 	// namespace is the ID or name in the URL, and path the remainder of the URL path.
 	namespace, path string
 	conditions      []conditionList
-	// hasRestored is set once the request itself has occupied its destination. If-None-Match and Overwrite then do not apply.
+	// hasRestored is set once the request itself has changed its destination. Its conditions and Overwrite, which held before, then do not apply.
 	hasRestored bool
 }
 

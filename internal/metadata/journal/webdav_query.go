@@ -41,7 +41,8 @@ func (v *view) answerWebDAVQuery(query *journalpb.Query, answer *journalpb.WebDA
 	if target != nil {
 		answer.Entry, answer.States = encodeFileInfo(target), append(answer.States, v.describeWebDAVState(target.FileId))
 		answer.IsSeen = device != "" && v.isTreeSeen(target.node, device)
-	} else if device != "" {
+	}
+	if device != "" && target != rootEntry && (target == nil || target.isDirectory()) {
 		v.describeDisplacedEntry(query.Path, device, answer)
 	}
 	return nil
@@ -103,26 +104,27 @@ func (v *view) isTreeSeen(root *node, device string) bool {
 	return true
 }
 
-// describeDisplacedEntry searches the former occupants of path, newest first, up to the last one that was no directory.
-// It selects one that device has removed from path without having seen it, and that no other device has changed since.
+// describeDisplacedEntry selects a former occupant of path that device has removed without having seen it, and that no other device
+// has changed since. The candidates are the last one that was no directory, and otherwise the last of all.
 func (v *view) describeDisplacedEntry(path, device string, answer *journalpb.WebDAVAnswer) {
 	search := occupantSearch{view: v, remainingFormerLinks: math.MaxInt}
 	search.yield = func(occupant *entry) bool {
-		removalSeq, current := search.interval.end, v.getNode(occupant.FileId)
+		removalSeq := search.interval.end
+		if removalSeq > v.seq || occupant.isDirectory() && answer.HasFormerOccupant {
+			return true
+		}
+		answer.HasFormerOccupant = true
+		current := v.getNode(occupant.FileId)
 		isDisplaced := !current.GetIsPurged() && (current.GetRevision() < removalSeq || current.GetDevice() == device) &&
 			!v.withSeq(removalSeq-1).isTreeSeen(occupant.node, device) && (occupant.isDirectory() || !v.isRevisionSeen(current, device)) &&
 			v.getJournalEntry(removalSeq).GetDevice() == device
-		if occupant.isDirectory() && answer.FormerDirectoryId == 0 {
-			answer.FormerDirectoryId = occupant.FileId
+		if isDisplaced {
+			answer.DisplacedEntry, answer.DisplacedSeq, answer.MovedEntry = encodeFileInfo(occupant), removalSeq-1, nil
+			if moved := v.findByID(occupant.FileId); moved != nil {
+				answer.MovedEntry = encodeFileInfo(moved)
+			}
 		}
-		if !isDisplaced {
-			return occupant.isDirectory()
-		}
-		answer.DisplacedEntry, answer.DisplacedSeq = encodeFileInfo(occupant), removalSeq-1
-		if moved := v.findByID(occupant.FileId); moved != nil {
-			answer.MovedEntry = encodeFileInfo(moved)
-		}
-		return false
+		return occupant.isDirectory()
 	}
 	search.visitDirectory(rootEntry.node, path, seqRange{start: 0, end: v.seq + 1})
 }

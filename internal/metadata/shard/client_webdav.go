@@ -37,8 +37,8 @@ type PathDescription struct {
 	DisplacedSeq api.Seq
 	// Moved is the current state of Displaced, or nil if that is deleted.
 	Moved *api.FileInfo
-	// FormerDirectoryID is the last directory at the unoccupied path, or 0.
-	FormerDirectoryID api.FileID
+	// HasFormerOccupant and Displaced are set only if the path has no file or symlink.
+	HasFormerOccupant bool
 }
 
 // DescribePath sets IsSeen and Displaced for scope.Device, if that is not empty. An empty path is the root directory.
@@ -59,7 +59,7 @@ func (c *Client) DescribePath(ctx context.Context, scope Scope, path string) (Pa
 	description := PathDescription{
 		Seq: api.Seq(answer.Seq), ParentID: api.FileID(compact.GetParentId()), File: decodeFile(compact.GetEntry()), AncestorLeases: compact.GetAncestorLeases(),
 		IsSeen: compact.GetIsSeen(), Displaced: decodeFile(compact.GetDisplacedEntry()), DisplacedSeq: api.Seq(compact.GetDisplacedSeq()), Moved: decodeFile(compact.GetMovedEntry()),
-		FormerDirectoryID: api.FileID(compact.GetFormerDirectoryId()),
+		HasFormerOccupant: compact.GetHasFormerOccupant(),
 	}
 	if description.File != nil {
 		description.State, err = getOnlyElement(compact.States, err)

@@ -417,11 +417,11 @@ type WebDAVAnswer struct {
 	ParentId       uint64         `protobuf:"varint,3,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`                  // 0 unless the parent is a directory.
 	AncestorLeases []*Lease       `protobuf:"bytes,4,rep,name=ancestor_leases,json=ancestorLeases,proto3" json:"ancestor_leases,omitempty"` // All of the parent, and the recursive ones above it.
 	IsSeen         bool           `protobuf:"varint,5,opt,name=is_seen,json=isSeen,proto3" json:"is_seen,omitempty"`
-	// The last entry at an unoccupied path, as of displaced_seq, if the device has removed it without having seen it.
+	// A former entry at a path that has no file, as of displaced_seq, if the device has removed it without having seen it.
 	DisplacedEntry    []byte `protobuf:"bytes,6,opt,name=displaced_entry,json=displacedEntry,proto3" json:"displaced_entry,omitempty"`
 	DisplacedSeq      uint64 `protobuf:"varint,7,opt,name=displaced_seq,json=displacedSeq,proto3" json:"displaced_seq,omitempty"`
-	MovedEntry        []byte `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"`                         // The current state of displaced_entry, unless it is deleted.
-	FormerDirectoryId uint64 `protobuf:"varint,9,opt,name=former_directory_id,json=formerDirectoryId,proto3" json:"former_directory_id,omitempty"` // The last directory at an unoccupied path, if no file has been there since.
+	MovedEntry        []byte `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"` // The current state of displaced_entry, unless it is deleted.
+	HasFormerOccupant bool   `protobuf:"varint,9,opt,name=has_former_occupant,json=hasFormerOccupant,proto3" json:"has_former_occupant,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -512,11 +512,11 @@ func (x *WebDAVAnswer) GetMovedEntry() []byte {
 	return nil
 }
 
-func (x *WebDAVAnswer) GetFormerDirectoryId() uint64 {
+func (x *WebDAVAnswer) GetHasFormerOccupant() bool {
 	if x != nil {
-		return x.FormerDirectoryId
+		return x.HasFormerOccupant
 	}
-	return 0
+	return false
 }
 
 var File_internal_metadata_journal_journalpb_webdav_proto protoreflect.FileDescriptor
@@ -572,7 +572,7 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\rdisplaced_seq\x18\a \x01(\x04R\fdisplacedSeq\x12\x1f\n" +
 	"\vmoved_entry\x18\b \x01(\fR\n" +
 	"movedEntry\x12.\n" +
-	"\x13former_directory_id\x18\t \x01(\x04R\x11formerDirectoryIdBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
+	"\x13has_former_occupant\x18\t \x01(\bR\x11hasFormerOccupantBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_metadata_journal_journalpb_webdav_proto_rawDescOnce sync.Once

@@ -419,8 +419,13 @@ func (m *WebDAVAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FormerDirectoryId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerDirectoryId))
+	if m.HasFormerOccupant {
+		i--
+		if m.HasFormerOccupant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x48
 	}
@@ -681,8 +686,8 @@ func (m *WebDAVAnswer) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FormerDirectoryId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerDirectoryId))
+	if m.HasFormerOccupant {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1934,9 +1939,9 @@ func (m *WebDAVAnswer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerDirectoryId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFormerOccupant", wireType)
 			}
-			m.FormerDirectoryId = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1946,11 +1951,12 @@ func (m *WebDAVAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FormerDirectoryId |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.HasFormerOccupant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3254,9 +3260,9 @@ func (m *WebDAVAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerDirectoryId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFormerOccupant", wireType)
 			}
-			m.FormerDirectoryId = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3266,11 +3272,12 @@ func (m *WebDAVAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FormerDirectoryId |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.HasFormerOccupant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
