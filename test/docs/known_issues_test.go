@@ -3,7 +3,6 @@ package docs
 import (
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,15 +10,13 @@ import (
 )
 
 func TestKnownIssuesNameExactlyTheOpenBugs(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
 	openBugs, err := os.ReadFile("../repro/open-bugs.txt")
 	require.NoError(t, err)
-	_, section, hasSection := strings.Cut(string(readme), "\n## Known issues")
-	require.True(t, hasSection)
-	section, _, _ = strings.Cut(section, "\n## ")
 
-	namedIDs := regexp.MustCompile(`\b[A-Z]\d+\b`).FindAllString(section, -1)
-	slices.Sort(namedIDs)
-	require.ElementsMatch(t, regexp.MustCompile(`(?m)^[A-Z]\d+`).FindAllString(string(openBugs), -1), slices.Compact(namedIDs))
+	firstCells := regexp.MustCompile(`(?m)^\|[^|]*`).FindAllString(string(page), -1)
+	listedIDs := regexp.MustCompile(`\b[A-Z]\d+\b`).FindAllString(strings.Join(firstCells, " "), -1)
+	openIDs := regexp.MustCompile(`(?m)^[A-Z]\d+`).FindAllString(string(openBugs), -1)
+	require.ElementsMatch(t, openIDs, listedIDs, "each ID of open-bugs.txt must be in the first column of one row of known-issues.md")
 }

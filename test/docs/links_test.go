@@ -79,7 +79,7 @@ func listFiles(t *testing.T, repository fs.FS, patterns ...string) (filePaths []
 
 func TestRelativeLinksAndAnchorsResolve(t *testing.T) {
 	repository := os.DirFS("../..")
-	for _, pagePath := range listFiles(t, repository, "*.md", "docs/*/*.md", "journal/*.md", "journal/bugs/*.md") {
+	for _, pagePath := range listFiles(t, repository, "*.md", "docs/*.md", "docs/*/*.md", "test/repro/*.md", "journal/*.md", "journal/bugs/*.md") {
 		assert.Empty(t, listBrokenLinks(t, repository, pagePath), pagePath)
 	}
 }
