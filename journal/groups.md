@@ -53,3 +53,19 @@ A test sends every operation of openapi.yaml with such a token. The record store
 
 Each gateway stores the first use of a device in 15 minutes, batched every 5 s, under a key that is no account change. With 100,000 active devices that is 110 keys per second, and nothing is sent to other gateways.
 In the device's record, each use would have gone to every gateway, and would have displaced revocations from the 4,096 recent changes that gossip carries.
+
+## Cost
+
+All runs were on a 32-core machine at a load of 60 to 210, so they show sizes and cannot resolve 5%. `peak` was not run. [The manual](../docs/operators/groups.md#limits-and-speed) has the times for 2,000 and 20,000 users.
+
+| CPU time of one replica per save, in µs | Runs | Median |
+|---|---|--:|
+| `BenchmarkCommit/overwrite` before groups (dcfb9f80), alternating with the next row | 25.7, 22.3, 23.7, 24.6, 25.8 | 24.6 |
+| The same with groups (bd416549), for a user who has none | 23.5, 23.8, 22.8, 25.7, 28.6 | 23.8 |
+| `BenchmarkGroupCommit`, an owner without groups | 11.9, 16.0, 15.9 | 15.9 |
+| The same for an editor through one of 20 groups | 15.5, 16.9, 18.5 | 16.9 |
+| The same with 200 groups | 26.1, 24.1, 27.5 | 26.1 |
+
+A user in 200 groups thus costs a shard about 60% more per save, and 2.8 kB of log. Only links need the join times, which are 6 of the 14 bytes, so they are the first thing to drop from commits.
+
+A change of more than 4,096 users exceeds what gossip carries. A gateway that is cut off from the control group at that moment answers 503 until it reaches the group again.
