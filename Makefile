@@ -1,4 +1,4 @@
-VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.2.0)
+VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.3.0-dev)
 CPU_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A multi-process test runs about ten processes under the race detector.
 TEST_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
