@@ -136,7 +136,7 @@ func TestRandomServerRestoreAmidFaultsAndOperationsLosesNoContent(t *testing.T) 
 		r.excuseConflictCopyRevisions()
 		excuseStubs()
 		require.Empty(r.t, r.retained, "contents are lost")
-	})
+	}, 8100787)
 }
 
 // retainStoredContents precedes a restore, which loses what only the server has. A drive cannot repeat its move of a stub onto another

@@ -68,7 +68,7 @@ type Scheduler struct {
 	uploads          map[*tree.Node]UploadedFile
 	staged           map[*tree.Node]stagedFile // Downloaded and not yet installed.
 	observations     map[*tree.Node]observation
-	missingBlocks    map[*tree.Node][]block.Hash // From a refused commit.
+	missingBlocks    map[*tree.Node]refusedBlocks // From a refused commit.
 	comparisons      map[*tree.Node]comparison
 	goneContents     map[*tree.Node]goneContent
 	// retainedDownloads stay staged while their nodes are in sync.
@@ -86,7 +86,7 @@ func NewScheduler(config Config) *Scheduler {
 	return &Scheduler{
 		Config: config, growths: map[*tree.Node]*growth{}, running: map[*tree.Node]Kind{}, laneCounts: map[lane]int{},
 		batches: map[batchKey]*Job{}, uploads: map[*tree.Node]UploadedFile{}, staged: map[*tree.Node]stagedFile{}, observations: map[*tree.Node]observation{},
-		missingBlocks: map[*tree.Node][]block.Hash{}, comparisons: map[*tree.Node]comparison{}, retainedDownloads: tree.Set{},
+		missingBlocks: map[*tree.Node]refusedBlocks{}, comparisons: map[*tree.Node]comparison{}, retainedDownloads: tree.Set{},
 		goneContents:      map[*tree.Node]goneContent{},
 		standaloneUploads: map[*tree.Node]bool{}, overwrittenUploads: map[*tree.Node]bool{},
 		onClassification: map[*tree.Node]func(*tree.Node, *transfer.File){}, cancellations: map[*tree.Node]context.CancelFunc{}, mayHaveLeftovers: true,
@@ -187,7 +187,9 @@ func (s *Scheduler) describeFile(kind Kind, node *tree.Node) *transfer.File {
 	if kind == Upload && s.overwrittenUploads[node] {
 		file.SnapshotPath = s.Volumes.GetStagingArea(node.Local.Parent).GetDownloadPath(uint32(node.ID), 0) // No download has file ID 0.
 	}
-	file.ForcedHashes = s.missingBlocks[node]
+	if missing := s.missingBlocks[node]; !node.IsStub() || missing.revision == node.Revision { // A later revision may have resubmitted a stub's blocks.
+		file.ForcedHashes = missing.hashes
+	}
 	file.MayAttachBlocks = len(file.ForcedHashes) == 0 && len(s.uploads) < maxUploadsWithBlocks
 	if earlier, isObserved := s.observations[node]; isObserved && earlier.fingerprint == node.Fingerprint {
 		file.IsSettled = !s.Now().Before(earlier.settleTime)

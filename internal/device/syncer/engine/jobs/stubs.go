@@ -6,6 +6,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
@@ -55,6 +56,12 @@ func (s *Scheduler) prepareStubs(kind Kind, files []*transfer.File) (completeFil
 
 // resubmissionTimeout is how long a document waits for another device to resubmit the content of its stubs.
 const resubmissionTimeout = time.Minute
+
+// refusedBlocks are those for which the server has refused a commit, while the remote entry of the node had revision.
+type refusedBlocks struct {
+	hashes   []block.Hash
+	revision api.Seq
+}
 
 // goneContent is the result of an upload that has failed with transfer.ErrContentGone.
 type goneContent struct {

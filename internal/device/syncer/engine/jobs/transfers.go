@@ -56,7 +56,7 @@ func (s *Scheduler) StartStandaloneUpload(ctx context.Context, node *tree.Node) 
 // RepeatUpload makes the next upload of node send missingBlocks, which the server lacked for its commit.
 func (s *Scheduler) RepeatUpload(node *tree.Node, missingBlocks []block.Hash) {
 	s.ForgetNode(node)
-	s.missingBlocks[node] = missingBlocks
+	s.missingBlocks[node] = refusedBlocks{missingBlocks, node.Revision}
 }
 
 // PreparePackageJob returns the job that uploads nodes together, or nil if its lane is full. With readsSnapshots, saves cannot interrupt it.
