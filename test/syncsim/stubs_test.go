@@ -117,6 +117,17 @@ func TestStubThatChangesWithoutARecordIsNoEdit(t *testing.T) {
 	}, w.requireConvergence())
 }
 
+func TestSymlinkThatIsReplacedWithoutARecordIsNoEdit(t *testing.T) {
+	w, _, ana, ben := startWithDrive(t, 0, snapshot{"file": "r1"})
+	require.NoError(t, ana.disk.MakeSymlink("first", "link"))
+	w.requireConvergence()
+	ben.stopClient()
+	require.NoError(t, ben.disk.FS.RemoveFile("link")) // As when a crash interrupts the unloading of its directory.
+	require.NoError(t, ben.disk.MakeSymlink("second", "link"))
+	ben.startClient()
+	require.Equal(t, snapshot{"file": "r1", "link": "first", "link (conflict ben laptop 2027-01-08)": "second"}, w.requireConvergence())
+}
+
 func TestEvictionTakesTheLeastRecentlyUsedFileAndOwnContentLast(t *testing.T) {
 	w, _, _, ben := startWithDrive(t, 12, snapshot{"a": "aaaa", "b": "bbbb", "c": "cccc", "d": "dddd", "e": "eeee"})
 	ben.writeFile("own", "1234")

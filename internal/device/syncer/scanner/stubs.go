@@ -49,6 +49,7 @@ func (s *Scanner) flagLostEntries() {
 }
 
 // trackStub runs before the file node gets info. It sets tree.Unrecorded if a stub has become, or has replaced, other content without a record.
+// The same holds for a synced symlink, which no application can change in place.
 func (s *Scanner) trackStub(node *tree.Node, info localfs.Info) {
 	if s.Stubs == nil {
 		return
@@ -56,7 +57,8 @@ func (s *Scanner) trackStub(node *tree.Node, info localfs.Info) {
 	previous, isStub, wasStub := cmp.Or(node.Local, node.Synced), info.Placeholder != nil, node.HasFlag(tree.Placeholder)
 	isUnchanged := node.Fingerprint == info.Fingerprint() || isStub && previous != nil && previous.ID == info.Placeholder.ContentID
 	isAbsenceRecorded := node.Local == nil && !node.HasFlag(tree.Unrecorded)
-	if isUnrecorded := (isStub || wasStub) && !isUnchanged && !isAbsenceRecorded && s.GetRecordedChange(node) == 0; isUnrecorded || node.Local == nil {
+	needsRecord := isStub || wasStub || node.Kind == localfs.KindSymlink && node.Synced != nil
+	if isUnrecorded := needsRecord && !isUnchanged && !isAbsenceRecorded && s.GetRecordedChange(node) == 0; isUnrecorded || node.Local == nil {
 		node.SetFlag(tree.Unrecorded, isUnrecorded)
 	}
 	if !s.hasScanned && !isStub && node.Synced == nil && info.Size == stub.Size {
