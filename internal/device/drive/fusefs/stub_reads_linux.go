@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readcache"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 )
 
 // minStreamedSize is the size from which a stub is read without the kernel's page cache.
@@ -66,18 +67,17 @@ func (v *Volume) newReader(target *node, placeholder localfs.Placeholder) *readc
 	return reader
 }
 
-// siblings implements readcache.Siblings. After an error or a concurrent rename, nothing is prefetched.
+// siblings implements readcache.Siblings. It covers the entries whose stubs are not yet written, because a program
+// opens its first files right after the listing. After an error or a concurrent rename, nothing is prefetched.
 type siblings struct {
 	volume    *Volume
 	directory *node
 }
 
 func (s siblings) ListNames() (names []string) {
-	path, _, err := s.volume.filesystem.table.getPath(s.directory)
-	if err != nil {
-		return nil
-	}
-	entries, _ := s.volume.stubs.Filesystem.ReadDirectory(path) // Names need no stub to be read.
+	request := s.volume.filesystem.startRequest(nil, &fuse.InHeader{})
+	defer s.volume.filesystem.finishRequest(request, nil)
+	entries, _ := s.volume.readDirectory(request, &directoryHandle{node: s.directory})
 	for _, entry := range entries {
 		if entry.Kind == localfs.KindFile {
 			names = append(names, entry.Name)
@@ -87,13 +87,24 @@ func (s siblings) ListNames() (names []string) {
 }
 
 func (s siblings) FindContent(name string) (content readcache.Content, isStub bool) {
-	path, _, err := s.volume.filesystem.table.getPath(s.directory)
-	if err != nil {
-		return content, false
+	info, err := s.statChild(name)
+	if localfs.IsAbsent(err) {
+		request := s.volume.filesystem.startRequest(nil, &fuse.InHeader{})
+		defer s.volume.filesystem.finishRequest(request, nil)
+		if _, err = s.volume.listDirectory(request, s.directory, listings.Request{Goal: listings.ChildInstalled, ChildName: name}); err == nil {
+			info, err = s.statChild(name)
+		}
 	}
-	info, err := s.volume.stubs.Stat(localfs.JoinPath(path, name))
 	if err != nil || info.Placeholder == nil {
 		return content, false
 	}
 	return convertPlaceholder(*info.Placeholder), true
+}
+
+func (s siblings) statChild(name string) (localfs.Info, error) {
+	path, _, err := s.volume.filesystem.table.getPath(s.directory)
+	if err != nil {
+		return localfs.Info{}, err
+	}
+	return s.volume.stubs.Stat(localfs.JoinPath(path, name))
 }
