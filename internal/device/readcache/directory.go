@@ -3,6 +3,7 @@ package readcache
 import (
 	"cmp"
 	"context"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -188,7 +189,7 @@ func (d *directory) runWorker() {
 		d.mutex.Unlock()
 		for _, opened := range opens {
 			if index, isListed := d.findIndex(siblings, opened.name); isListed {
-				d.order.recordOpen(d.ctx, index, opened, readsWholeFiles, d.cache.computeWindow)
+				d.order.recordOpen(d.ctx, index, opened, readsWholeFiles, d.cache.newWindowFunction(math.MaxInt64))
 			}
 		}
 		next, isFound := d.order.selectNext(len(d.names), int(d.cache.disk.capacity.Load()/sweepDivisor/max(pieceSize, sampledEdges.headSize+sampledEdges.tailSize)))

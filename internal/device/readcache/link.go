@@ -3,6 +3,7 @@ package readcache
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,7 +35,7 @@ type linkEstimator struct {
 	rangeBytes int64
 	// requestFinished is closed when the next request ends. It is nil while nothing waits.
 	requestFinished chan struct{}
-	lastUseTimes    map[context.Context]time.Time
+	demands         map[context.Context]windowDemand
 }
 
 type linkSample struct {
@@ -79,28 +80,48 @@ func (l *linkEstimator) finishRequest(sample linkSample, isDelivered bool) {
 	}
 }
 
-// computeWindow returns the bytes that the prediction with the context owner may prefetch for a reader that consumes readerRate bytes per second.
-func (l *linkEstimator) computeWindow(owner context.Context, readerRate float64, memorySize int64) int64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.lastUseTimes == nil {
-		l.lastUseTimes = map[context.Context]time.Time{}
-	}
-	now := time.Now()
-	l.lastUseTimes[owner] = now
-	for other, lastUseTime := range l.lastUseTimes {
-		if other != owner && (other.Err() != nil || now.Sub(lastUseTime) > activeDuration) {
-			delete(l.lastUseTimes, other)
-		}
-	}
-	// The lead time is many times the duration of a request, so a window that limits the measured rate still grows.
-	window := max(minWindowSize, min(readerRate, l.bytesPerSecond)*(baseLeadTime+leadRoundTrips*l.roundTripTime).Seconds())
-	// The remainder is for the rounding of buffers and blocks.
-	return int64(min(window, float64(memorySize*5/8)/float64(len(l.lastUseTimes))))
+// windowDemand is the window that a prediction would use with unlimited memory.
+type windowDemand struct {
+	size        int64
+	lastUseTime time.Time
 }
 
-func (c *Cache) computeWindow(owner context.Context, readerRate float64) int64 {
-	return c.link.computeWindow(owner, readerRate, c.config.MemorySize)
+// computeWindow returns the bytes that the prediction with the context owner may prefetch for a reader that consumes readerRate bytes per second.
+// The prediction can use at most maxSize. What it leaves of its share of memorySize goes to the others.
+func (l *linkEstimator) computeWindow(owner context.Context, readerRate float64, maxSize, memorySize int64) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.demands == nil {
+		l.demands = map[context.Context]windowDemand{}
+	}
+	// The lead time is many times the duration of a request, so a window that limits the measured rate still grows.
+	now, window := time.Now(), int64(max(minWindowSize, min(readerRate, l.bytesPerSecond)*(baseLeadTime+leadRoundTrips*l.roundTripTime).Seconds()))
+	var otherSizes []int64
+	for other, demand := range l.demands {
+		if other.Err() != nil || now.Sub(demand.lastUseTime) > activeDuration {
+			delete(l.demands, other)
+		} else if other != owner {
+			otherSizes = append(otherSizes, demand.size)
+		}
+	}
+	l.demands[owner] = windowDemand{min(window, maxSize), now}
+	return min(window, computeFairShare(memorySize*5/8, otherSizes)) // The remainder is for the rounding of buffers and blocks.
+}
+
+// computeFairShare returns the max-min fair share of totalSize for one more consumer. It sorts otherSizes, the demands of the others.
+func computeFairShare(totalSize int64, otherSizes []int64) int64 {
+	slices.Sort(otherSizes)
+	for len(otherSizes) > 0 && otherSizes[0] < totalSize/int64(len(otherSizes)+1) {
+		totalSize, otherSizes = totalSize-otherSizes[0], otherSizes[1:]
+	}
+	return totalSize / int64(len(otherSizes)+1)
+}
+
+// newWindowFunction returns the windowFunction of a prediction that covers at most maxSize bytes.
+func (c *Cache) newWindowFunction(maxSize int64) windowFunction {
+	return func(owner context.Context, readerRate float64) int64 {
+		return c.link.computeWindow(owner, readerRate, maxSize, c.config.MemorySize)
+	}
 }
 
 // waitForPreviewRoom reports false if ctx ends first.

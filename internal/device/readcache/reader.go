@@ -93,7 +93,7 @@ func (r *Reader) recordRead(read span) (plan readPlan, startPrefetches func()) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	plan = r.pattern.recordRead(r.ctx, read, time.Now(), c.computeWindow)
+	plan = r.pattern.recordRead(r.ctx, read, time.Now(), c.newWindowFunction(file.Size))
 	r.readEdges.recordRead(read, file.Size)
 	expectedEdges := r.expectedEdges
 	return plan, sync.OnceFunc(func() { r.startPrefetches(plan, expectedEdges) })
