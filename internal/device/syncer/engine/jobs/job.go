@@ -82,22 +82,29 @@ const (
 	maxFilesPerBatch   = 128
 	maxBytesPerBatch   = 4 << 20
 	maxBatchJobCount   = 8
-	// A batch takes slotsPerBatch slots of its lane, unless it mostly waits for round trips; see Job.countSlots.
-	slotsPerBatch = 4
+	// A job takes slotsPerJob slots of its lane, unless it mostly waits for round trips; see Job.countSlots.
+	slotsPerJob = 4
 	// A larger file has its own job, in a lane by kind and size, so that it never waits for a much larger one.
 	maxJobsPerLane = 2
 	laneSizeFactor = 16
+	// An upload in such a lane takes a slot for each uploadBytesPerSlot.
+	uploadBytesPerSlot = 32 << 20
 	// maxUploadsWithBlocks bounds the files whose blocks wait in memory for a commit, apart from running jobs.
 	maxUploadsWithBlocks = 16
 )
 
-// countSlots returns the share of its lane that j takes. A full upload batch needs at least two round trips
-// and holds at most 2*maxBytesPerBatch, so a distant server gets the frames of a render only if many run at once.
+// countSlots returns the share of its lane that j takes. An upload needs at least two round trips, so a distant
+// server gets the frames of a render or the clips of a card only if many run at once. Their memory bounds that number.
 func (j *Job) countSlots() int {
-	if isFullUpload := j.kind == Upload && j.size >= maxBytesPerBatch && j.size <= 2*maxBytesPerBatch; j.lane != batchLane || isFullUpload {
+	switch {
+	case j.kind != Upload:
+		return slotsPerJob
+	case j.lane != batchLane:
+		return int(min(slotsPerJob, 1+j.size/uploadBytesPerSlot))
+	case j.size >= maxBytesPerBatch && j.size <= 2*maxBytesPerBatch:
 		return 1
 	}
-	return slotsPerBatch
+	return slotsPerJob
 }
 
 // selectLane returns the lane for a job of size bytes. One of a long sequence leaves room for others.
@@ -108,17 +115,18 @@ func (s *Scheduler) selectLane(kind Kind, size int64, isInLongSequence bool) (se
 	for selected = (lane{kind, maxBatchedFileSize}); selected.maxSize < size; {
 		selected.maxSize *= laneSizeFactor
 	}
-	return selected, s.laneCounts[selected] < maxJobsPerLane || !isInLongSequence && s.laneCounts[selected] == maxJobsPerLane
+	jobCount := s.laneCounts[selected] / slotsPerJob
+	return selected, jobCount < maxJobsPerLane || !isInLongSequence && jobCount == maxJobsPerLane
 }
 
 // HasCapacity reports whether another batch of small files may start.
 func (s *Scheduler) HasCapacity() bool {
-	return s.laneCounts[batchLane] < maxBatchJobCount*slotsPerBatch
+	return s.laneCounts[batchLane] < maxBatchJobCount*slotsPerJob
 }
 
 // HasPriorityCapacity is HasCapacity for a small change, which may overtake a bulk transfer.
 func (s *Scheduler) HasPriorityCapacity() bool {
-	return s.laneCounts[batchLane] < 2*maxBatchJobCount*slotsPerBatch
+	return s.laneCounts[batchLane] < 2*maxBatchJobCount*slotsPerJob
 }
 
 // getSequenceSize returns about how many bytes remain to be transferred in the sequence of node.
