@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/remote"
@@ -33,7 +35,22 @@ func (f *Follower) listRemoteTree(ctx context.Context) error {
 		return err
 	}
 	f.State.HasRemoteTree, f.State.HistoryID, f.State.Cursor = true, page.HistoryID, page.Seq
-	return f.Store.SaveState()
+	if err := f.Store.SaveState(); err != nil {
+		return err
+	}
+	return f.describeNamespace(ctx)
+}
+
+// describeNamespace follows the first listing. It overlaps the queries that exchangeChanges would make in turn. Each writes its own fields of the state.
+func (f *Follower) describeNamespace(ctx context.Context) error {
+	if !f.IsConcurrent {
+		return nil
+	}
+	var group errgroup.Group
+	for _, query := range []func(context.Context) error{f.Permissions.ListServerLocks, f.Marks.ListMarks, f.describeHistory} {
+		group.Go(func() error { return query(ctx) })
+	}
+	return group.Wait()
 }
 
 // listDueDirectories lists every required and requested directory at the cursor, and one batch of the others that are due.
@@ -101,7 +118,16 @@ func (f *Follower) fetchPage(ctx context.Context, query listings.Query, pageToke
 // applyListing applies the first page of query and fetches the others. A directory is unlisted until all its children are applied.
 func (f *Follower) applyListing(ctx context.Context, query listings.Query, page api.Listing) error {
 	directories, historyID := []*tree.Node{query.Directory}, page.HistoryID
+	ctx, cancel := context.WithCancel(ctx)
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	defer cancel()
 	for {
+		pageToken := page.NextPageToken
+		fetchNextPage := sync.OnceValues(func() (api.Listing, error) { return f.fetchPage(ctx, query, pageToken) })
+		if f.IsConcurrent && pageToken != "" {
+			fetches.Go(func() { _, _ = fetchNextPage() }) // The call below returns its results.
+		}
 		f.Store.TrackListing()
 		for _, file := range page.Files {
 			if !f.isInRemoteTree(file.FileID) { // The journal has kept any other entry current.
@@ -118,7 +144,7 @@ func (f *Follower) applyListing(ctx context.Context, query listings.Query, page 
 		}
 		err := f.Store.SaveState()
 		if err == nil {
-			page, err = f.fetchPage(ctx, query, page.NextPageToken)
+			page, err = fetchNextPage()
 		}
 		if err = cmp.Or(err, api.CheckHistoryID(historyID, page.HistoryID)); err != nil {
 			return err
