@@ -45,7 +45,9 @@ func (e *Engine) planActions(ctx context.Context) {
 		if node == nil {
 			break
 		}
-		actionCount += e.advanceNode(ctx, node, planNode)
+		if actionCount += e.advanceNode(ctx, node, planNode); e.gate.AnswerChildRequests(node) {
+			e.jobs.LaunchBatchedJobs(ctx) // Its stub does not wait for the fsyncs of a full batch.
+		}
 	}
 	e.restoration.CheckForRestore(ctx)
 	isIdle := !e.queue.HasReadyNodes() && !e.state.IsRestoreCheckPending

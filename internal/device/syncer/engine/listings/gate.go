@@ -57,6 +57,8 @@ type request struct {
 	results chan Result
 	// isPrioritized means that the children of the directory have been put on top of the queue.
 	isPrioritized bool
+	// awaitedChild is the missing child of a prioritized request with the goal ChildInstalled.
+	awaitedChild *tree.Node
 }
 
 // GateConfig holds the dependencies of a Gate.
@@ -231,6 +233,7 @@ func (g *Gate) PrioritizeRequests() {
 		}
 		missing := g.listAwaitedChildren(current, directory)
 		if current.Goal == ChildInstalled && len(missing) > 0 { // Node IDs follow the order of a listing, as the next lookups probably will.
+			current.awaitedChild = missing[0]
 			for offset := tree.NodeID(1); offset < siblingWindow; offset++ {
 				if node := g.Trees.FindByID(missing[0].ID + offset); node != nil && node.Remote != nil && node.Remote.Parent == directory && g.isMissing(node) {
 					missing = append(missing, node)
@@ -250,6 +253,22 @@ func (g *Gate) PrioritizeRequests() {
 		current.results <- result
 		return true
 	})
+}
+
+// AnswerChildRequests follows the actions for child, so that no lookup waits for the rest of the step. It reports whether one still waits for child.
+func (g *Gate) AnswerChildRequests(child *tree.Node) (isAwaited bool) {
+	g.accepted = slices.DeleteFunc(g.accepted, func(current *request) bool {
+		if current.awaitedChild != child {
+			return false
+		}
+		if directory := g.findListedDirectory(current); directory == nil || len(g.listAwaitedChildren(current, directory)) > 0 {
+			isAwaited = true
+			return false
+		}
+		current.results <- Result{}
+		return true
+	})
+	return isAwaited
 }
 
 // listAwaitedChildren returns the missing children of directory that current is about.
