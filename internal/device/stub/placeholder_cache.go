@@ -6,7 +6,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
 
-const placeholderCacheLength = 4096
+const placeholderCacheLength = 16384
 
 // placeholderCache saves reading a stub again, which its installation and its first lookup would do six times.
 // A stub is never written in place, so its physical fingerprint identifies its bytes. The cache is direct-mapped, and safe for concurrent use.

@@ -3,11 +3,15 @@ package fusefs
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
 )
+
+// invalidationInterval is the least time between two rounds of notifications, so that the stubs of a listing share those of their directory.
+const invalidationInterval = time.Millisecond
 
 // invalidation names the attributes of a node, or with a name, an entry of it.
 type invalidation struct {
@@ -55,6 +59,7 @@ func (q *invalidationQueue) sendInvalidations(ctx context.Context, server *fuse.
 			}
 		}
 		close(isSent)
+		time.Sleep(invalidationInterval)
 	})
 }
 

@@ -38,7 +38,7 @@ func (n *Node) FindDocumentParent() *Node {
 // FindGroup returns the sibling files that are valid only together with node, such as a database
 // and its write-ahead log. The primary file comes first. It returns nil if node is alone.
 func (t *Tree) FindGroup(node *Node) []*Node {
-	for _, side := range BothSides {
+	for _, side := range node.listDistinctSides() {
 		entry := node.GetEntry(side)
 		if entry == nil || node.Kind != localfs.KindFile {
 			continue
@@ -56,9 +56,17 @@ func (t *Tree) FindGroup(node *Node) []*Node {
 	return nil
 }
 
+// listDistinctSides returns only one of BothSides if both have n at the same location.
+func (n *Node) listDistinctSides() []Side {
+	if n.Local != nil && n.Remote != nil && n.Local.Location == n.Remote.Location {
+		return BothSides[:1]
+	}
+	return BothSides[:]
+}
+
 func (t *Tree) listMembers(primary *Node) []*Node {
 	members := []*Node{primary}
-	for _, side := range BothSides {
+	for _, side := range primary.listDistinctSides() {
 		if entry := primary.GetEntry(side); entry != nil {
 			for _, name := range companions.ListCompanionNames(entry.Name) {
 				members = t.appendFiles(members, Location{Parent: entry.Parent, Name: name})

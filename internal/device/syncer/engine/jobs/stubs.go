@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"time"
 
@@ -14,12 +15,16 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
 
+// stubDirectoryCount staging directories keep the jobs of a listing, and the renames of the engine, from waiting for one directory's lock.
+const stubDirectoryCount = 64
+
 // describeStub completes the file of a job of kind that writes or reads a stub.
 func (s *Scheduler) describeStub(kind Kind, node *tree.Node, file *transfer.File) *transfer.File {
 	if kind != Download {
 		file.IsStub = node.IsStub()
 	} else if file.IsStub = !s.Storage.NeedsContent(node); file.IsStub {
-		file.Path = path.Dir(file.Path) + "/stub-" + path.Base(file.Path) // No download resumes from the bytes of a stub.
+		// No download resumes from the bytes of a stub.
+		file.Path = fmt.Sprintf("%s/stubs-%d/%s", path.Dir(file.Path), node.ID/maxFilesPerBatch%stubDirectoryCount, path.Base(file.Path))
 	}
 	return file
 }
@@ -46,6 +51,9 @@ func (s *Scheduler) prepareStubs(kind Kind, files []*transfer.File) (completeFil
 					Namespace: s.Transfers.Namespace, HistoryKey: historyKey, FileID: file.FileID, Revision: file.Revision, ContentID: file.Content.ID, Size: file.Content.Size,
 				})
 			})
+			for _, file := range stubs {
+				_, _ = s.Storage.Stubs.Stat(file.Path) // It caches the placeholder, which the engine's goroutine would otherwise read.
+			}
 		case Upload:
 			s.Transfers.ReferenceStubs(ctx, stubs, historyKey)
 		default:
