@@ -54,7 +54,9 @@ func (o *openOrder) recordOpen(parent context.Context, index int, opened openEve
 	current := o.selectCursor(index, opened.time)
 	rate := current.rate.recordRead(opened.size, opened.time)
 	isWhole := readsWholeFiles && opened.size >= minSampledSize
-	if opened.burstID != 0 && (isFirst || getMagnitude(int64(index-o.lastIndex)) > maxWalkGap) {
+	if isWhole { // The first opens of a render's threads look like the load of a project.
+		o.sweepLimit = min(o.sweepLimit, o.sweepIndex)
+	} else if opened.burstID != 0 && (isFirst || getMagnitude(int64(index-o.lastIndex)) > maxWalkGap) {
 		if o.sweep.getContext(parent); o.burstID != opened.burstID {
 			o.burstID, o.sweepIndex, o.sweepLimit = opened.burstID, 0, 0
 		}
