@@ -95,13 +95,12 @@ const (
 
 // countSlots returns the share of its lane that j takes. An upload needs at least two round trips, so a distant
 // server gets the frames of a render or the clips of a card only if many run at once. Their memory bounds that number.
+// A hash keeps its slots until the next step, which may be a commit later, and must keep up with the uploads.
 func (j *Job) countSlots() int {
 	switch {
-	case j.kind != Upload:
-		return slotsPerJob
-	case j.lane != batchLane:
+	case j.kind == Upload && j.lane != batchLane:
 		return int(min(slotsPerJob, 1+j.size/uploadBytesPerSlot))
-	case j.size >= maxBytesPerBatch && j.size <= 2*maxBytesPerBatch:
+	case (j.kind == Upload || j.kind == Hash) && j.size >= maxBytesPerBatch && j.size <= 2*maxBytesPerBatch:
 		return 1
 	}
 	return slotsPerJob
