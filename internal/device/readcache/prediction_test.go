@@ -1,6 +1,7 @@
 package readcache
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -164,4 +165,18 @@ func TestLongHeadersOfClipsThatStayOpenAreLearned(t *testing.T) {
 func TestSortNamesGroupsSequencesByNumber(t *testing.T) {
 	sorted := []string{"a.9.exr", "a.10.exr", "a.011.exr", "a.1.jp2", "a.2.jp2", "notes", "v2_1.dpx"}
 	require.Equal(t, sorted, sortNames([]string{"v2_1.dpx", "a.2.jp2", "a.011.exr", "notes", "a.10.exr", "a.1.jp2", "a.9.exr"}))
+}
+
+func TestSweepStopsOnceFilesAreReadWhole(t *testing.T) {
+	const nameCount, frameSize = 1000, 2 << 20
+	var order openOrder
+	computeWindow := func(context.Context, float64) int64 { return minWindowSize }
+	for _, index := range []int{5, 0, 7} {
+		order.recordOpen(t.Context(), index, openEvent{size: frameSize, burstID: 1}, false, computeWindow)
+	}
+	require.Positive(t, order.sweepLimit)
+	order.recordOpen(t.Context(), 8, openEvent{size: frameSize}, true, computeWindow)
+	for next, isFound := order.selectNext(nameCount, nameCount); isFound; next, isFound = order.selectNext(nameCount, nameCount) {
+		require.NotSame(t, order.sweep.ctx, next.ctx, "file %d is previewed", next.index)
+	}
 }
