@@ -12,7 +12,8 @@ const (
 	transitGain     = 2.5
 	minTransitBytes = 12 << 20
 	// A request also counts during its handshake and in the server, which leaves little of transitGain for growth. While each sample
-	// exceeds the highest one by minGrowthFactor, the bound has growthGain, and a sample takes growthRoundTrips. See journal/drive-speed.md.
+	// exceeds the highest one by minGrowthFactor, the bound has growthGain, and a sample takes growthRoundTrips.
+	// That needs a request that ended within growthRoundTrips: during slow start, more connections only overflow the queue. See journal/drive-speed.md.
 	minGrowthFactor  = 1.25
 	growthGain       = 5
 	growthRoundTrips = 2
@@ -36,6 +37,8 @@ type transit struct {
 	// peakBytesPerSecond is the highest sample since the link was last idle.
 	peakBytesPerSecond float64
 	isGrowing          bool
+	// hasFastRequest means that a request has ended in this sample within growthRoundTrips of its admission.
+	hasFastRequest bool
 }
 
 // finishSample ends the sample, which has lasted for duration.
@@ -44,9 +47,9 @@ func (t *transit) finishSample(duration time.Duration) {
 		t.peakBytesPerSecond = 0
 	}
 	t.bytesPerSecond = float64(t.sampleBytes) / duration.Seconds()
-	t.isGrowing = t.bytesPerSecond > minGrowthFactor*t.peakBytesPerSecond
+	t.isGrowing = t.hasFastRequest && t.bytesPerSecond > minGrowthFactor*t.peakBytesPerSecond
 	t.peakBytesPerSecond = max(t.peakBytesPerSecond, t.bytesPerSecond)
-	t.sampleStartTime, t.sampleBytes = time.Now(), 0
+	t.sampleStartTime, t.sampleBytes, t.hasFastRequest = time.Now(), 0, false
 }
 
 // computeLimit returns the bound of the bytes in transit.

@@ -86,8 +86,11 @@ func TestTransitLimitIsHigherOnlyWhileTheRateGrows(t *testing.T) {
 		{100, 1 << 10, minTransitBytes},                     // The link was idle.
 		{2, productSize, growthGain * productSize},
 	} {
-		link.sampleBytes = sample.roundTripCount * sample.bytesPerRoundTrip
+		link.sampleBytes, link.hasFastRequest = sample.roundTripCount*sample.bytesPerRoundTrip, true
 		link.finishSample(time.Duration(sample.roundTripCount) * roundTripTime)
 		require.Equal(t, sample.expectedLimit, link.computeLimit(), "sample %d", index)
 	}
+	link.sampleBytes = 4 * productSize
+	link.finishSample(roundTripTime)
+	require.EqualValues(t, transitGain*4*productSize, link.computeLimit(), "every request was slow")
 }
