@@ -11,12 +11,6 @@ const (
 	// The bound is transitGain times the bandwidth-delay product, so that the rate can grow, and at least minTransitBytes.
 	transitGain     = 2.5
 	minTransitBytes = 12 << 20
-	// A request also counts during its handshake and in the server, which leaves little of transitGain for growth. While each sample
-	// exceeds the highest one by minGrowthFactor, the bound has growthGain, and a sample takes growthRoundTrips.
-	// That needs a request that ended within growthRoundTrips: during slow start, more connections only overflow the queue. See journal/drive-speed.md.
-	minGrowthFactor  = 1.25
-	growthGain       = 5
-	growthRoundTrips = 2
 	// After maxTransitRoundTrips a request no longer counts, because its connection or server is what delays it.
 	maxTransitRoundTrips = 12
 	// rateRoundTrips is the length of one sample of the rate.
@@ -34,31 +28,6 @@ type transit struct {
 	bytesPerSecond  float64
 	sampleStartTime time.Time
 	sampleBytes     int64
-	// peakBytesPerSecond is the highest sample since the link was last idle.
-	peakBytesPerSecond float64
-	isGrowing          bool
-	// hasFastRequest means that a request has ended in this sample within growthRoundTrips of its admission.
-	hasFastRequest bool
-}
-
-// finishSample ends the sample, which has lasted for duration.
-func (t *transit) finishSample(duration time.Duration) {
-	if duration > maxTransitRoundTrips*t.roundTripTime {
-		t.peakBytesPerSecond = 0
-	}
-	t.bytesPerSecond = float64(t.sampleBytes) / duration.Seconds()
-	t.isGrowing = t.hasFastRequest && t.bytesPerSecond > minGrowthFactor*t.peakBytesPerSecond
-	t.peakBytesPerSecond = max(t.peakBytesPerSecond, t.bytesPerSecond)
-	t.sampleStartTime, t.sampleBytes, t.hasFastRequest = time.Now(), 0, false
-}
-
-// computeLimit returns the bound of the bytes in transit.
-func (t *transit) computeLimit() int64 {
-	gain := transitGain
-	if t.isGrowing {
-		gain = growthGain
-	}
-	return max(minTransitBytes, int64(gain*t.bytesPerSecond*t.roundTripTime.Seconds()))
 }
 
 // RecordRoundTrip takes the minimum round-trip time of the request's connection, or 0 if that is unknown.
@@ -91,11 +60,10 @@ func (w *Window) recordArrivalLocked(r *Request, byteCount int64) {
 	sampleDuration := rateRoundTrips * w.transit.roundTripTime
 	if w.deliveredBytes == 0 { // Slow start doubles the rate in each round trip.
 		sampleDuration = w.transit.roundTripTime
-	} else if w.transit.isGrowing {
-		sampleDuration = growthRoundTrips * w.transit.roundTripTime
 	}
 	if duration := time.Since(w.transit.sampleStartTime); duration > sampleDuration {
-		w.transit.finishSample(duration)
+		w.transit.bytesPerSecond = float64(w.transit.sampleBytes) / duration.Seconds()
+		w.transit.sampleStartTime, w.transit.sampleBytes = time.Now(), 0
 	}
 }
 
@@ -118,7 +86,8 @@ func (w *Window) hasTransitRoomLocked(next *Request) bool {
 			transitBytes += max(0, other.size-other.arrivedBytes)
 		}
 	}
-	return w.transit.roundTripTime == 0 || transitBytes+min(next.size, minTransitBytes/3) <= w.transit.computeLimit()
+	limit := max(minTransitBytes, int64(transitGain*w.transit.bytesPerSecond*w.transit.roundTripTime.Seconds()))
+	return w.transit.roundTripTime == 0 || transitBytes+min(next.size, minTransitBytes/3) <= limit
 }
 
 // getMinRequestCountLocked returns the number of requests that are admitted regardless of their sizes.

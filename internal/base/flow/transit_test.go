@@ -73,24 +73,3 @@ func TestOnlyAFastLinkAdmitsMoreRequestsBeforeTheFirstCompletes(t *testing.T) {
 		})
 	}
 }
-
-func TestTransitLimitIsHigherOnlyWhileTheRateGrows(t *testing.T) {
-	const roundTripTime, productSize = 125 * time.Millisecond, 16 << 20
-	link := transit{roundTripTime: roundTripTime}
-	for index, sample := range []struct{ roundTripCount, bytesPerRoundTrip, expectedLimit int64 }{
-		{2, productSize, growthGain * productSize},
-		{2, 2 * productSize, growthGain * 2 * productSize},
-		{2, 2 * productSize, transitGain * 2 * productSize},
-		{6, productSize, transitGain * productSize},
-		{6, 2 * productSize, transitGain * 2 * productSize}, // A recovery is no growth.
-		{100, 1 << 10, minTransitBytes},                     // The link was idle.
-		{2, productSize, growthGain * productSize},
-	} {
-		link.sampleBytes, link.hasFastRequest = sample.roundTripCount*sample.bytesPerRoundTrip, true
-		link.finishSample(time.Duration(sample.roundTripCount) * roundTripTime)
-		require.Equal(t, sample.expectedLimit, link.computeLimit(), "sample %d", index)
-	}
-	link.sampleBytes = 4 * productSize
-	link.finishSample(roundTripTime)
-	require.EqualValues(t, transitGain*4*productSize, link.computeLimit(), "every request was slow")
-}

@@ -103,10 +103,9 @@ func (w *Window) finishRequest(finished *Request, isDelivered bool) {
 	isFinished := func(other *Request) bool { return other == finished }
 	w.inFlight, w.waiting = slices.DeleteFunc(w.inFlight, isFinished), slices.DeleteFunc(w.waiting, isFinished)
 	if isDelivered {
-		duration := max(time.Since(finished.startTime), time.Millisecond)
-		w.transit.hasFastRequest = w.transit.hasFastRequest || duration <= growthRoundTrips*w.transit.roundTripTime
 		w.recordArrivalLocked(finished, max(0, finished.size-finished.arrivedBytes))
 		w.deliveredBytes += finished.size
+		duration := max(time.Since(finished.startTime), time.Millisecond)
 		w.bytesPerSecond = float64(w.deliveredBytes-finished.startDeliveredBytes) / duration.Seconds()
 		w.limit = int64(w.bytesPerSecond * targetDuration.Seconds())
 	}
