@@ -21,7 +21,7 @@ func (e *Engine) MeasureReclaimableSpace(isOpen func(path string) bool) (space R
 	space.IsProgressing = space.ByteCount > 0 || e.state.Commit != nil
 	for node := range e.trees.All() {
 		if node.Kind != localfs.KindFile || node.Local == nil || node.IsStub() || e.storage.IsRetainedAfterUpload(node) ||
-			e.queue.IsBlocked(node) || isOpen(node.GetPath(tree.Local)) {
+			e.queue.IsBlocked(node) && !e.jobs.IsRunning(node) || isOpen(node.GetPath(tree.Local)) {
 			continue
 		}
 		space.ByteCount += node.Local.Size
