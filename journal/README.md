@@ -166,6 +166,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Stubs in the sync engine](stubs.md)
 - [The drive: FUSE over the sync engine](drive.md)
+- [The drive's missed targets, and copies larger than the disk](drive-speed.md)
 - [Removing the mount (D1 to D13, D16)](mount-removal.md)
 - [The mount](mount.md). **Superseded** by [mount-removal](mount-removal.md).
 - [Groups, lock files and holds in the mount](mount-groups.md). **Superseded** by [mount-removal](mount-removal.md).

@@ -39,7 +39,7 @@ The kernel's writeback cache would batch those. It was not built: a write that h
 **Passthrough was built, and then removed** by the commit "Remove FUSE passthrough from the drive". It needs `CAP_SYS_ADMIN`, so it served only root, and editors are not root.
 It also broke the rule that every write is a request. A writer outlived its mount, which [destroyed data once](bugs/T260-writer-of-an-earlier-mount.md), and a mapping could write without waking the engine.
 It needed a poll of each writer, a marker file, and a search of the namespace for writers after a restart. Root's tests and measurements now take the path that users take.
-The figures of the next section were measured with passthrough.
+The figures of the next section were measured with passthrough; [later ones](drive-speed.md) were not.
 
 ### Until the server has acknowledged
 
