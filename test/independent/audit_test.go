@@ -20,6 +20,9 @@ type auditedAction struct {
 	IsAcknowledged bool
 }
 
+// unrecordedActions are caused by the cluster itself or by the CLI, whose requests the record lacks.
+var unrecordedActions = []string{"cluster.balance", "cluster.backup", "cluster.finalize"}
+
 // buildAuditEvent returns the event of a successful request, or the zero value if the request is not audited.
 func buildAuditEvent(r request, reply responseFields) auditEvent {
 	path, query, _ := strings.Cut(r.path, "?")
@@ -82,7 +85,7 @@ func (c *cluster) readAuditLog(t *testing.T, seq int64) (events []auditEvent, la
 			if !strings.HasPrefix(event.Action, "namespace.") && event.Action != "link.revoke" {
 				event.Detail = ""
 			}
-			if seq = event.Seq; event.Action != "cluster.balance" { // No request causes it.
+			if seq = event.Seq; !slices.Contains(unrecordedActions, event.Action) {
 				events = append(events, event.auditEvent)
 			}
 		}

@@ -20,12 +20,15 @@ import (
 	"github.com/tessera-drive/tessera/client"
 )
 
-func (c *cluster) newSDK(t *testing.T, token string, gateways []string) *client.Client {
+func (c *cluster) newSDK(t *testing.T, token string, gateways []string, modifiers ...func(*client.Config)) *client.Client {
 	config := client.Config{Gateways: gateways, Token: token}
 	if c.CAFile != "" {
 		var err error
 		config.TLS, err = client.LoadTLSConfig(c.CAFile)
 		require.NoError(t, err)
+	}
+	for _, modify := range modifiers {
+		modify(&config)
 	}
 	sdk, err := client.New(config)
 	require.NoError(t, err)

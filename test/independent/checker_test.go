@@ -73,6 +73,12 @@ func checkRecord(r *record, maxDelay time.Duration) *checker {
 	c.checkErasure()
 	c.checkAuditLog()
 	c.checkDirectories()
+	c.checkMedia()
+	c.checkSplits()
+	c.checkSiteOutages()
+	c.checkUpgrade()
+	c.checkRestore()
+	c.checkCounts["audit actions"], c.checkCounts["erasure searches"] = len(r.AuditedActions), c.erasureCount
 	for _, span := range r.Subscriptions {
 		if c.isLate("P7 first subscription", span, maxDelay) {
 			c.addViolation("P7", "the first entry of a new subscription took from %s to %s", span.Start, span.End)
@@ -113,6 +119,7 @@ func (c *checker) countCheck(promise, device string) {
 func (c *checker) checkOutcomes() {
 	for _, write := range c.record.Writes {
 		outcome, model := write.getOutcome(), c.models[write.Namespace]
+		c.checkCounts["idempotency retries"] += len(write.Attempts) - 1
 		for _, retry := range write.Attempts {
 			if retry.isFinal() && (retry.Status != outcome.Status || retry.Revision != outcome.Revision) {
 				c.addViolation("idempotency", "a retry changed the result of %+v", *write)
@@ -248,6 +255,9 @@ func (c *checker) checkReads() {
 			continue
 		}
 		c.countCheck("P2", read.Device)
+		if read.AsOf == 0 {
+			c.countCheck("linearizability", read.Device)
+		}
 		model := c.models[read.Namespace]
 		expected, expectedStatus := model.getVersion(read.Path, cmp.Or(read.AsOf, read.Revision)), 200
 		if expected.revision == 0 {
@@ -283,6 +293,11 @@ func (c *checker) checkCopies() {
 		for _, scan := range c.record.DiskScans {
 			if count := scan.DomainCounts[write.Content.Seeds[0]]; outcome.End < scan.Time && count < 3 {
 				c.addViolation("P1", "at %s, %d domains held the first block of %+v", scan.Time, count, *write)
+			}
+			if count := scan.SiteCounts[write.Content.Seeds[0]]; outcome.End < scan.Time && scan.SiteCounts != nil {
+				if c.checkCounts["P1 sites"]++; count < 2 {
+					c.addViolation("P1", "at %s, %d sites held the first block of %+v", scan.Time, count, *write)
+				}
 			}
 		}
 		for _, outage := range c.record.StorageOutages {

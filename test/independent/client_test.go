@@ -59,7 +59,7 @@ type response struct {
 // responseFields is the union of the JSON fields that the tests read.
 type responseFields struct {
 	ID, Name, Token, Code string
-	Detail                string
+	Detail, User          string
 	Revision, Seq, Epoch  int64
 	Group                 int
 	FileID                string `json:"file_id"`

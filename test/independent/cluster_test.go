@@ -25,21 +25,24 @@ type cluster struct {
 
 	admin        *device
 	directory    string
+	binary       string                  // The program that created the cluster, which the first sync client also uses.
+	cache        *node                   // The office cache, or nil.
 	observeReply func(request, response) // Copied to each new device.
 }
 
 type node struct {
-	ID, Role, Domain string
-	Address          string
-	PID              int    // 0 while the node is stopped.
-	DataDirectory    string `json:"data_directory"`
-	Command          []string
+	ID, Role, Domain, Site string
+	MonitoringAddress      string `json:"monitoring_address"`
+	Address                string
+	PID                    int    // 0 while the node is stopped.
+	DataDirectory          string `json:"data_directory"`
+	Command                []string
 }
 
 func loadCluster(t *testing.T, path string) *cluster {
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	c := &cluster{directory: filepath.Dir(path)}
+	c := &cluster{directory: filepath.Dir(path), binary: *binaryPath}
 	require.NoError(t, json.Unmarshal(data, c))
 	c.admin = c.newDevice(t, c.AdminToken)
 	return c
@@ -63,8 +66,8 @@ func startProcess(t *testing.T, logPath string, environment []string, command ..
 	return process.Process.Pid
 }
 
-// startCluster runs tessera up. Its directory is kept if the test fails.
-func startCluster(t *testing.T, arguments ...string) *cluster {
+// startCluster runs the up command of binary. Its directory is kept if the test fails.
+func startCluster(t *testing.T, binary string, arguments ...string) *cluster {
 	directory, err := os.MkdirTemp("", "tessera-independent-")
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -74,11 +77,13 @@ func startCluster(t *testing.T, arguments ...string) *cluster {
 			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
-	command := []string{*binaryPath, "up", "--dir", directory, "--port", "0", "--set", "gc.grace_period=0s", "--set", "gc.trash_period=0s"}
-	startProcess(t, filepath.Join(directory, "up.log"), nil, append(command, arguments...)...)
+	command := []string{binary, "up", "--dir", directory, "--port", "0", "--set", "gc.grace_period=0s", "--set", "gc.trash_period=0s"}
+	startProcess(t, filepath.Join(directory, "up.log"), []string{backupPasswordEntry}, append(command, arguments...)...)
 	path := filepath.Join(directory, "cluster.json")
 	waitUntil(t, "cluster.json existed", func() bool { _, err := os.Stat(path); return err == nil })
-	return loadCluster(t, path)
+	c := loadCluster(t, path)
+	c.binary = binary
+	return c
 }
 
 func signalNodes(t *testing.T, signal syscall.Signal, nodes []*node) {
@@ -109,9 +114,16 @@ func (c *cluster) waitUntilHealthy(t *testing.T) {
 	})
 }
 
+func (c *cluster) waitUntilReady(t *testing.T, nodes []*node) {
+	for _, target := range nodes {
+		monitor := c.newDevice(t, "").bindToGateway("http://" + target.MonitoringAddress)
+		waitUntil(t, target.ID+" was ready", func() bool { return monitor.sendOnce(newRequest("GET", "/readyz", nil), requestTimeout).status == 200 })
+	}
+}
+
 // buildEnvironment returns the variables with which the CLI uses token and keeps its state in home.
 func (c *cluster) buildEnvironment(home, token string, gateways []string) []string {
-	return []string{"HOME=" + home, "XDG_CONFIG_HOME=" + home, "XDG_STATE_HOME=" + home,
+	return []string{"HOME=" + home, "XDG_CONFIG_HOME=" + home, "XDG_STATE_HOME=" + home, backupPasswordEntry,
 		"TESSERA_URL=" + strings.Join(gateways, ","), "TESSERA_TOKEN=" + token, "TESSERA_CA_FILE=" + c.CAFile}
 }
 
@@ -122,11 +134,25 @@ func (c *cluster) addHistory(t *testing.T, revisionCount int) {
 	require.NoError(t, err, "%s", output)
 }
 
+func (c *cluster) buildCommand(t *testing.T, caller *device, arguments []string) *exec.Cmd {
+	command := exec.Command(*binaryPath, arguments...)
+	command.Env = append(os.Environ(), c.buildEnvironment(t.TempDir(), caller.token, c.Gateways)...)
+	return command
+}
+
+// runCLI runs the CLI with the token of caller, and logs its output if it fails.
+func (c *cluster) runCLI(t *testing.T, caller *device, arguments ...string) error {
+	output, err := c.buildCommand(t, caller, arguments).CombinedOutput()
+	if err != nil {
+		t.Logf("tessera %v: %v: %.1000s", arguments, err, output)
+	}
+	return err
+}
+
 // requireExitCode runs the CLI with the token of caller and returns its standard output.
 func (c *cluster) requireExitCode(t *testing.T, expected int, caller *device, arguments ...string) []byte {
 	t.Helper()
-	command := exec.Command(*binaryPath, arguments...)
-	command.Env = append(os.Environ(), c.buildEnvironment(t.TempDir(), caller.token, c.Gateways)...)
+	command := c.buildCommand(t, caller, arguments)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()

@@ -114,22 +114,27 @@ func (f *faultInjector) failDisks() {
 	f.cluster.startNodes(f.t, targets)
 }
 
+// flipBits flips a bit in a third of the files below directory.
+func (f *faultInjector) flipBits(directory string) {
+	require.NoError(f.t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() || f.random.IntN(3) != 0 {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		data[f.random.IntN(len(data))] ^= 1 << f.random.IntN(8)
+		return os.WriteFile(path, data, 0o600)
+	}))
+}
+
 // corruptDisks flips a bit in a third of the files of a stopped minority. It runs fsck until that
 // finds no damage, because an undetected corrupt copy would add to the losses of the next scenario.
 func (f *faultInjector) corruptDisks() {
 	f.restartNodes(f.chooseTargets(), func(directory string) {
 		f.revertUnsyncedWrites(directory)
-		require.NoError(f.t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.Type().IsRegular() || f.random.IntN(3) != 0 {
-				return err
-			}
-			data, err := os.ReadFile(path)
-			if err != nil || len(data) == 0 {
-				return err
-			}
-			data[f.random.IntN(len(data))] ^= 1 << f.random.IntN(8)
-			return os.WriteFile(path, data, 0o600)
-		}))
+		f.flipBits(directory)
 	})
 	waitUntil(f.t, "fsck found no damage", func() bool {
 		f.cluster.waitUntilHealthy(f.t)
@@ -185,12 +190,13 @@ func (f *faultInjector) getNodeStatus(target *node) (status api.Node) {
 	return status
 }
 
-// interruptClients kills or pauses the process of each directory, twice.
+// interruptClients kills or pauses the process of each directory, twice. It never pauses a drive: a child of
+// this process would block in exec while it closes a file of that drive, and the Go runtime would wait for it.
 func (f *faultInjector) interruptClients() {
 	for range 2 {
 		start, killed := f.getTime(), []*directoryClient{}
 		for _, target := range f.directories.clients {
-			if f.random.IntN(3) == 0 {
+			if f.random.IntN(3) == 0 && !target.isDrive {
 				require.NoError(f.t, syscall.Kill(target.pid, syscall.SIGSTOP))
 			} else {
 				target.killProcess(f.t)
@@ -206,6 +212,7 @@ func (f *faultInjector) interruptClients() {
 		}
 		for _, target := range killed {
 			target.waitUntilRunning(f.t)
+			target.generation.Add(1)
 		}
 		f.updateRecord(func(r *record) {
 			for _, target := range killed {

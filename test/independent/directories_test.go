@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,11 +26,13 @@ const (
 	counterPath = "counter"
 )
 
-// directoryWorkload runs one application on each tessera sync of a shared namespace.
+// directoryWorkload runs one application on each tessera sync or tessera mount of a shared namespace.
 type directoryWorkload struct {
 	*workload
 	owner      *device
 	id, prefix string
+	treePrefix string
+	media      *mediaWorkload // It is nil without -media.
 	clients    []*directoryClient
 }
 
@@ -37,6 +40,9 @@ type directoryClient struct {
 	*device
 	root                 string // The directory of the namespace.
 	treeRoot             string // The directory of the namespace of probeTree.
+	home, mediaRoot      string
+	isDrive              bool
+	generation           atomic.Int64 // It increases at each kill and each completed restart, so it is odd in between.
 	command, environment []string
 	logPath              string
 	pid                  int
@@ -47,22 +53,18 @@ func formatDocumentPath(index int) string { return fmt.Sprintf("document-%d.bin"
 func (w *workload) startDirectories(t *testing.T) *directoryWorkload {
 	d := &directoryWorkload{workload: w, owner: w.cluster.createUser(t)}
 	d.id, d.prefix = d.owner.createNamespace(t, sharedNamespaceName)
-	d.owner.createNamespace(t, treeNamespaceName)
+	_, d.treePrefix = d.owner.createNamespace(t, treeNamespaceName)
 	w.record.Directories.Stops = map[string][]interval{}
 	d.owner.saveFile(t, d.prefix+"/files/"+counterPath, nil, "If-None-Match", "*")
 	for index := range documentCount {
 		path := formatDocumentPath(index)
 		d.owner.saveFile(t, d.prefix+"/files/"+path, []byte(path), "If-None-Match", "*")
 	}
-	for range *syncCount {
-		member := &directoryClient{device: w.cluster.createDevice(t, d.owner.user)}
-		home := filepath.Join(w.cluster.directory, "device-"+member.id)
-		member.root, member.logPath = filepath.Join(home, "files"), filepath.Join(home, "client.log")
-		member.treeRoot = filepath.Join(home, treeNamespaceName)
-		require.NoError(t, errors.Join(os.MkdirAll(member.root, 0o700), os.Mkdir(member.treeRoot, 0o700)))
-		member.environment = w.cluster.buildEnvironment(home, member.token, w.link.gateways)
-		member.command, w.record.Interfaces[member.id] = []string{*binaryPath, "sync", d.id, member.root, treeNamespaceName, member.treeRoot}, "sync"
-		member.command = append(member.command, "--max-deletes", "1000000")
+	if *hasMedia {
+		d.media = d.createMediaNamespace(t)
+	}
+	for index := range *syncCount + *driveCount {
+		member := d.createClient(t, index)
 		member.startProcess(t)
 		member.waitUntilRunning(t)
 		waitUntil(t, member.root+" had the documents", func() bool {
@@ -75,17 +77,55 @@ func (w *workload) startDirectories(t *testing.T) *directoryWorkload {
 	return d
 }
 
+// createClient returns a sync client for an index below -syncs, and otherwise a drive.
+func (d *directoryWorkload) createClient(t *testing.T, index int) *directoryClient {
+	member := &directoryClient{device: d.cluster.createDevice(t, d.owner.user), isDrive: index >= *syncCount}
+	member.home = filepath.Join(d.cluster.directory, "device-"+member.id)
+	parent := filepath.Join(member.home, "files")
+	member.root, member.treeRoot, member.mediaRoot = filepath.Join(parent, sharedNamespaceName), filepath.Join(parent, treeNamespaceName), filepath.Join(parent, mediaNamespaceName)
+	member.logPath, member.environment = filepath.Join(member.home, "client.log"), d.cluster.buildEnvironment(member.home, member.token, d.link.gateways)
+	d.record.Interfaces[member.id] = member.getInterface()
+	require.NoError(t, os.MkdirAll(parent, 0o700))
+	if member.isDrive {
+		// The cache holds only two renders, so the drive evicts content and downloads it again.
+		member.command = []string{*binaryPath, "mount", parent, "--cache-directory", filepath.Join(member.home, "cache"), "--cache-size", "48MiB"}
+		return member
+	}
+	require.NoError(t, errors.Join(os.Mkdir(member.root, 0o700), os.Mkdir(member.treeRoot, 0o700), os.Mkdir(member.mediaRoot, 0o700)))
+	member.command = []string{*binaryPath, "sync", "--max-deletes", "1000000", d.id, member.root, treeNamespaceName, member.treeRoot}
+	if index == 0 {
+		member.command[0] = d.cluster.binary
+	}
+	if d.media != nil {
+		member.command = append(member.command, mediaNamespaceName, member.mediaRoot)
+	}
+	return member
+}
+
+func (c *directoryClient) getInterface() string {
+	if c.isDrive {
+		return "drive"
+	}
+	return "sync"
+}
+
+// wasUnmountedSince reports whether c is a drive whose process was absent at some time since c.generation had the value generation.
+func (c *directoryClient) wasUnmountedSince(generation int64) bool {
+	return c.isDrive && (generation%2 == 1 || c.generation.Load() != generation)
+}
+
 func (c *directoryClient) startProcess(t *testing.T) {
 	c.pid = startProcess(t, c.logPath, c.environment, c.command...)
 }
 
 func (c *directoryClient) killProcess(t *testing.T) {
+	c.generation.Add(1)
 	require.NoError(t, syscall.Kill(c.pid, syscall.SIGKILL), "%v exited unexpectedly", c.command)
 	waitUntil(t, "the client exited", func() bool { return syscall.Kill(c.pid, 0) != nil })
 }
 
 func (c *directoryClient) runCLI(arguments ...string) ([]byte, error) {
-	command := exec.Command(*binaryPath, arguments...)
+	command := exec.Command(c.command[0], arguments...)
 	command.Env = append(os.Environ(), c.environment...)
 	output, err := command.Output()
 	if err != nil {
@@ -98,7 +138,8 @@ func (c *directoryClient) waitUntilRunning(t *testing.T) {
 	waitUntil(t, c.root+" had a running client", func() bool {
 		var report struct{ Running bool }
 		output, _ := c.runCLI("status", c.root, "--json") // The exit code depends on the state.
-		return json.Unmarshal(output, &report) == nil && report.Running
+		_, err := os.Stat(c.treeRoot)
+		return json.Unmarshal(output, &report) == nil && report.Running && err == nil
 	})
 }
 
@@ -117,6 +158,9 @@ func (d *directoryWorkload) buildTasks(t *testing.T) []func(context.Context) {
 			func(ctx context.Context) {
 				t.Run("tree", func(t *testing.T) { d.probeTree(ctx, t, member, rand.New(rand.NewPCG(*seed, 1<<37+uint64(index)))) })
 			})
+	}
+	if d.media != nil {
+		tasks = append(tasks, d.media.buildTasks(t)...)
 	}
 	return tasks
 }
@@ -213,6 +257,9 @@ func (c *directoryClient) readTree() map[string]string {
 
 // recordFinalState reads every revision from the server, and waits at most requestTimeout for each directory to equal the last ones.
 func (d *directoryWorkload) recordFinalState(t *testing.T) {
+	if d.media != nil {
+		d.media.recordFinalState(t)
+	}
 	r := &d.record.Directories
 	for _, member := range d.clients {
 		var err error

@@ -67,6 +67,14 @@ func (r *directoryRecord) computeFinalTree() map[string]string {
 	return tree
 }
 
+// driveErrorDelay is below the "about 10 seconds" after which a drive without a connection returns an error.
+const driveErrorDelay = 9 * time.Second
+
+// isDriveErrorExpected reports whether device is a drive that was killed during span, or that waited for the server until its timeout.
+func (r *record) isDriveErrorExpected(device string, span interval) bool {
+	return r.getInterface(device) == "drive" && (span.overlapsAny(r.Directories.Stops[device]) || span.End-span.Start >= driveErrorDelay)
+}
+
 // directoryChecker follows each content to the one that its application had read.
 type directoryChecker struct {
 	*checker
@@ -115,11 +123,14 @@ func (d directoryChecker) checkContents() {
 		if _, isSave := d.savesByHash[save.ParentHash]; !isSave && !isValid[save.ParentHash] && !isInterrupted {
 			d.addViolation("P2", "%s read content that nobody saved: %+v", d.record.getInterface(save.Device), save)
 		}
-		if save.Error != "" {
+		if save.Error != "" && !d.record.isDriveErrorExpected(save.Device, save.interval) {
 			d.addViolation("local write", "%s failed %+v", d.record.getInterface(save.Device), save)
 		}
 	}
 	for _, read := range d.FailedReads {
+		if d.record.isDriveErrorExpected(read.Device, read.interval) {
+			continue
+		}
 		d.addViolation("I10", "%s failed the read of a document that nobody deleted: %+v", d.record.getInterface(read.Device), read)
 	}
 }

@@ -38,7 +38,7 @@ func buildValidRecord() *record {
 			{"p", 1, 0, 4 * time.Second},
 		}},
 		Journals:            map[string][]journalEntry{"n": entries},
-		DiskScans:           []diskScan{{8 * time.Second, map[uint64]int{0: 3, 1: 3}}},
+		DiskScans:           []diskScan{{8 * time.Second, map[uint64]int{0: 3, 1: 3}, map[uint64]int{0: 2, 1: 3}}},
 		ReadBackStart:       9 * time.Second,
 		PurgeNamespace:      "p",
 		PurgeNamespaceTimes: []time.Duration{3 * time.Second},

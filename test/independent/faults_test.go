@@ -20,13 +20,14 @@ type faultInjector struct {
 	random *rand.Rand
 }
 
+type scenario struct {
+	name  string
+	apply func()
+}
+
 // injectFaults applies every scenario once, and repeats them until duration has passed.
 // Like an operator, it starts the next one as soon as the cluster reports that it is healthy.
 func (f *faultInjector) injectFaults(duration time.Duration) {
-	type scenario struct {
-		name  string
-		apply func()
-	}
 	scenarios := []scenario{
 		{"pause", f.pauseNodes},
 		{"empty disks", f.emptyDisks},
@@ -48,6 +49,15 @@ func (f *faultInjector) injectFaults(duration time.Duration) {
 		{"replacement of a storage node", func() { f.replaceNode("storage") }},
 		{"replacement of a metadata node", func() { f.replaceNode("metadata") }},
 		{"power loss of all nodes", func() { f.crashAllNodes(f.revertUnsyncedWrites) }},
+	}
+	if *hasCache {
+		scenarios = append(scenarios, f.listCacheScenarios()...)
+	}
+	if *hasSites {
+		scenarios = append(scenarios, f.listSiteScenarios()...)
+	}
+	if *hasSplitFaults {
+		scenarios = append(scenarios, f.listSplitScenarios()...)
 	}
 	scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !regexp.MustCompile(*scenarioPattern).MatchString(s.name) })
 	for round := 0; round < len(scenarios) || f.getTime() < duration; round++ {

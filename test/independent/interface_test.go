@@ -12,7 +12,7 @@ import (
 )
 
 func TestDocumentedInterface(t *testing.T) {
-	c := startCluster(t, "--storage-nodes", "3", "--metadata-nodes", "3", "--domains", "3")
+	c := startCluster(t, *binaryPath, "--storage-nodes", "3", "--metadata-nodes", "3", "--domains", "3")
 	t.Run("cluster file", c.checkClusterFile)
 	t.Run("conditional writes", c.checkConditionalWrites)
 	t.Run("idempotency keys", c.checkIdempotencyKeys)

@@ -31,6 +31,9 @@ func (w *workload) buildProbes(t *testing.T) (tasks []func(context.Context)) {
 		"revocations":         c.probeRevocations,
 		"access":              func(ctx context.Context, t *testing.T) { c.probeAccess(ctx, t, owner, revoked) },
 	} {
+		if name == "splits" && (*hasSplitFaults || *isUpgrade) {
+			continue // The fault injector starts the splits.
+		}
 		tasks = append(tasks, func(ctx context.Context) { t.Run(name, func(t *testing.T) { runProbe(ctx, t) }) })
 	}
 	return tasks

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 var (
@@ -38,6 +40,13 @@ var (
 	watcherCount     = flag.Int("watchers", 4, "number of watching devices")
 	namespaceCount   = flag.Int("namespaces", 4, "number of namespaces")
 	minFileSize      = flag.Int("min-file-size", 0, "minimum size of a saved file in bytes")
+	driveCount       = flag.Int("drives", 0, "number of tessera mount processes")
+	hasMedia         = flag.Bool("media", false, "write large files slowly on the clients, so that they are streamed, and read them on the others")
+	hasCache         = flag.Bool("cache", false, "download through an office cache, and add its fault scenarios; needs -media")
+	hasSites         = flag.Bool("sites", false, "use three sites, and add their fault scenarios")
+	hasSplitFaults   = flag.Bool("split-faults", false, "split shards only in scenarios that apply a fault before each step")
+	isUpgrade        = flag.Bool("upgrade", false, "start with the previous release, and upgrade the nodes under load before the scenarios")
+	restoreKind      = flag.String("restore", "", "metadata or repository: take such a backup before the scenarios, and restore it after the load")
 	seed             = flag.Uint64("seed", 1, "seed of the workload and the faults")
 )
 
@@ -73,17 +82,40 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for setting := range strings.FieldsSeq("repair.out_delay=3s " + *clusterSettings) {
 		arguments = append(arguments, "--set", setting)
 	}
-	c := startCluster(t, arguments...)
+	if *hasSites {
+		arguments = append(arguments, "--sites", fmt.Sprint(siteCount))
+	}
+	binary := *binaryPath
+	if *isUpgrade {
+		binary = testcluster.BuildPreviousRelease(t)
+	}
+	c := startCluster(t, binary, arguments...)
 	c.addHistory(t, *agedRevisionCount)
+	if *hasCache {
+		c.startCache(t)
+	}
 	w := startWorkload(t, c)
 	injector := &faultInjector{w, t, rand.New(rand.NewPCG(*seed, 1<<32))}
+	if *isUpgrade {
+		injector.upgradeCluster(binary)
+	}
+	var revoked *device
+	if *restoreKind != "" {
+		revoked = injector.takeBackups()
+	}
 	injector.injectFaults(*loadDuration)
 	w.finishLoad(t)
 
 	stopped := injector.chooseNodes("storage", 2)
+	if *hasSites {
+		stopped = c.listSiteNodes(injector.chooseSite())
+	}
 	stopNodes(t, syscall.SIGKILL, stopped)
 	w.readEveryRevision()
 	c.startNodes(t, stopped)
+	if *restoreKind != "" {
+		injector.restoreBackup(revoked)
+	}
 	w.reportResults(t)
 }
 
@@ -138,6 +170,12 @@ func (w *workload) reportResults(t *testing.T) {
 	count := len(result.delays)
 	require.Positive(t, count)
 	t.Logf("%d deliveries: p50 %s, p99 %s, maximum %s", count, result.delays[count/2], result.delays[count*99/100], result.delays[count-1])
+	if *summaryPath != "" {
+		data, err := json.Marshal(summary{CheckCounts: result.checkCounts, ViolationCounts: violationCounts, MaxDelay: result.delays[count-1],
+			MaxDiscountedDelay: result.maxDiscountedDelay, StallDuration: w.record.sumStalls(interval{0, w.getTime()})})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(*summaryPath, data, 0o600))
+	}
 	w.cluster.waitUntilHealthy(t)
 	t.Logf("fsck: %s", w.cluster.requireExitCode(t, 0, w.cluster.admin, "fsck"))
 }

@@ -15,7 +15,7 @@ import (
 // StartTime on the monotonic clock of the one client process.
 type record struct {
 	StartTime  time.Time
-	Interfaces map[string]string // By device: channel or sync. Other devices use HTTP.
+	Interfaces map[string]string // By device: channel, sync or drive. Other devices use HTTP.
 	Writes     []*writeRecord
 	Reads      []readRecord
 	Deliveries map[string][]delivery     `json:"-"` // By watching device, in order of arrival. Gigabytes as JSON.
@@ -45,6 +45,12 @@ type record struct {
 	// Subscriptions last from the later of a commit and a concurrent first subscription until the delivery.
 	Subscriptions []interval
 	Directories   directoryRecord
+	Media         mediaRecord
+	Splits        []splitRecord
+	// SiteOutages had one site stopped or partitioned, and no other fault.
+	SiteOutages []interval
+	Upgrade     interval // It ends with the finalization.
+	Restore     restoreRecord
 }
 
 func (r *record) getInterface(device string) string { return cmp.Or(r.Interfaces[device], "http") }
@@ -118,6 +124,7 @@ type delivery struct {
 type diskScan struct {
 	Time         time.Duration
 	DomainCounts map[uint64]int
+	SiteCounts   map[uint64]int // The same by site. It is nil in a cluster without sites.
 }
 
 type journalEntry struct {

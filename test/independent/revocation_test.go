@@ -52,7 +52,7 @@ func TestRevocationsHold(t *testing.T) {
 
 // probeRevocationsWithFaultyGateway starts a cluster, and passes its second gateway to injectFault before the first revocation.
 func probeRevocationsWithFaultyGateway(ctx context.Context, t *testing.T, injectFault func(c *cluster, gateway *node)) {
-	c := startCluster(t, "--storage-nodes", "3", "--metadata-nodes", "3", "--domains", "3", "--gateways", "2")
+	c := startCluster(t, *binaryPath, "--storage-nodes", "3", "--metadata-nodes", "3", "--domains", "3", "--gateways", "2")
 	c.waitUntilHealthy(t)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,12 +18,13 @@ import (
 // domainScan holds the markers that the stopped storage nodes of one failure domain had at Time.
 type domainScan struct {
 	Time    time.Time
+	Site    string
 	Markers map[uint64]bool
 }
 
 // scanDomain searches every file below directories for chunk markers, without parsing it.
 func scanDomain(directories []string) (domainScan, error) {
-	scan := domainScan{time.Now(), map[uint64]bool{}}
+	scan := domainScan{Time: time.Now(), Markers: map[uint64]bool{}}
 	for _, directory := range directories {
 		err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || !entry.Type().IsRegular() {
@@ -46,25 +48,40 @@ func scanDomain(directories []string) (domainScan, error) {
 // addDiskScan records scans, one of each failure domain, which were made while no node ran.
 func (r *record) addDiskScan(scans []domainScan) {
 	first := slices.MinFunc(scans, func(a, b domainScan) int { return a.Time.Compare(b.Time) })
-	merged := diskScan{first.Time.Sub(r.StartTime), map[uint64]int{}}
+	merged := diskScan{Time: first.Time.Sub(r.StartTime), DomainCounts: map[uint64]int{}}
+	markersBySite := map[string]map[uint64]bool{}
 	for _, scan := range scans {
 		for marker := range scan.Markers {
 			merged.DomainCounts[marker]++
+		}
+		if markersBySite[scan.Site] == nil {
+			markersBySite[scan.Site] = map[uint64]bool{}
+		}
+		maps.Copy(markersBySite[scan.Site], scan.Markers)
+	}
+	if first.Site != "" {
+		merged.SiteCounts = map[uint64]int{}
+		for _, markers := range markersBySite {
+			for marker := range markers {
+				merged.SiteCounts[marker]++
+			}
 		}
 	}
 	r.DiskScans = append(r.DiskScans, merged)
 }
 
 func (c *cluster) scanDomains(t *testing.T) (scans []domainScan) {
-	directoriesByDomain := map[string][]string{}
+	directoriesByDomain, sitesByDomain := map[string][]string{}, map[string]string{}
 	for _, member := range c.Nodes {
 		if member.Role == "storage" {
 			directoriesByDomain[member.Domain] = append(directoriesByDomain[member.Domain], member.DataDirectory)
+			sitesByDomain[member.Domain] = member.Site
 		}
 	}
-	for _, directories := range directoriesByDomain {
+	for domain, directories := range directoriesByDomain {
 		scan, err := scanDomain(directories)
 		require.NoError(t, err)
+		scan.Site = sitesByDomain[domain]
 		scans = append(scans, scan)
 	}
 	return scans

@@ -56,6 +56,7 @@ func (m treeModel) listDifferences(actual treeModel) (differences []string) {
 type treeOperation struct {
 	description string
 	after       treeModel
+	editedPath  string // Empty unless the operation writes to a file.
 	apply       func(root string) error
 }
 
@@ -108,7 +109,7 @@ func (m treeModel) chooseEdit(random *rand.Rand, name string) treeOperation {
 	after := maps.Clone(m)
 	after[name] = string(data)
 	description := fmt.Sprintf("write %d bytes at %d of %s with size %d", len(patch), offset, name, size)
-	return treeOperation{description, after, func(root string) error {
+	return treeOperation{description, after, name, func(root string) error {
 		file, err := os.OpenFile(filepath.Join(root, name), os.O_WRONLY|os.O_CREATE, 0o644)
 		if err != nil {
 			return err
@@ -129,6 +130,20 @@ func syncDirectory(name string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+// loadOwnTree reads the tree of probeTree. It repeats a read of a drive that failed or overlapped a restart.
+func (c *directoryClient) loadOwnTree(t *testing.T) (tree treeModel) {
+	waitUntil(t, "the tree of "+c.id+" was readable", func() bool {
+		var err error
+		generation, start := c.generation.Load(), time.Now()
+		if tree, err = loadTreeModel(filepath.Join(c.treeRoot, c.id)); c.wasUnmountedSince(generation) {
+			return false
+		}
+		require.True(t, err == nil || c.isDrive && time.Since(start) >= driveErrorDelay, "%v", err)
+		return err == nil
+	})
+	return tree
+}
+
 // probeTree changes a tree of which member is the only writer, so its content is known at all times.
 // After the load, every client must show that content.
 func (d *directoryWorkload) probeTree(ctx context.Context, t *testing.T, member *directoryClient, random *rand.Rand) {
@@ -137,11 +152,20 @@ func (d *directoryWorkload) probeTree(ctx context.Context, t *testing.T, member 
 	for ; ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(2**writeInterval) + 1))) {
 		operation := model.chooseOperation(random)
 		history = append(history, fmt.Sprintf("%.2fs: %s", d.getTime().Seconds(), operation.description))
-		require.NoError(t, errors.Join(operation.apply(root), syncDirectory(root)), describeHistory())
-		if model = operation.after; random.IntN(10) == 0 {
-			actual, err := loadTreeModel(root)
-			require.NoError(t, err)
-			require.Empty(t, model.listDifferences(actual), describeHistory())
+		generation, start := member.generation.Load(), time.Now()
+		if err := errors.Join(operation.apply(root), syncDirectory(root)); err != nil {
+			require.True(t, member.wasUnmountedSince(generation) || member.isDrive && time.Since(start) >= driveErrorDelay, "%v after:\n%s", err, describeHistory())
+			history = append(history, "failed: "+err.Error())
+			actual := member.loadOwnTree(t)
+			if operation.editedPath != "" && actual[operation.editedPath] != model[operation.editedPath] {
+				operation.after[operation.editedPath] = actual[operation.editedPath] // An edit is not atomic.
+			}
+			if len(model.listDifferences(actual)) > 0 {
+				require.Empty(t, operation.after.listDifferences(actual), describeHistory())
+			}
+			model = actual
+		} else if model = operation.after; random.IntN(10) == 0 {
+			require.Empty(t, model.listDifferences(member.loadOwnTree(t)), describeHistory())
 		}
 	}
 	err := member.waitUntilAcknowledged(member.treeRoot, recoveryTimeout)

@@ -1,3 +1,4 @@
+// Package upgrade rolls a cluster of the previous release to this one and back.
 package upgrade
 
 import (
@@ -42,7 +43,7 @@ type fixture struct {
 }
 
 func startPreviousCluster(t *testing.T) *fixture {
-	f := &fixture{t: t, previousRelease: buildPreviousRelease(t), currentRelease: testcluster.BuildReleaseCommand(t, "tessera")}
+	f := &fixture{t: t, previousRelease: testcluster.BuildPreviousRelease(t), currentRelease: testcluster.BuildReleaseCommand(t, "tessera")}
 	f.Cluster = testcluster.Start(t, localcluster.Options{
 		Executable: f.previousRelease, ClusterVersion: api.BaseClusterVersion, StorageNodeCount: 4, GatewayCount: 2, ShardCount: shardCount, PartitionCount: 16,
 		Settings: map[string]string{"purge.enabled": "true", "block.size": fmt.Sprint(blockSize), "metadata.hash_interval": "1s"},

@@ -1,5 +1,4 @@
-// Package upgrade rolls a cluster of the previous release to this one and back.
-package upgrade
+package testcluster
 
 import (
 	"os"
@@ -13,9 +12,9 @@ import (
 // previousCommit is the last release of the previous cluster version.
 const previousCommit = "247be6d0e95c3ba495fc98863970c71fb7516f12"
 
-// buildPreviousRelease returns the path of the tessera program of previousCommit, which it keeps in bin/.
-// It skips the test if the repository lacks that commit.
-func buildPreviousRelease(t *testing.T) string {
+// BuildPreviousRelease returns the path of the tessera program of previousCommit, which it keeps in bin/.
+// It skips the test if the repository lacks that commit. The caller is a package directly below test/.
+func BuildPreviousRelease(t *testing.T) string {
 	root, err := filepath.Abs(filepath.Join("..", ".."))
 	require.NoError(t, err)
 	if output, err := exec.Command("git", "-C", root, "cat-file", "-e", previousCommit+"^{commit}").CombinedOutput(); err != nil {
