@@ -220,6 +220,8 @@ type ForceRecoverRequest struct {
 	Force bool `json:"force,omitempty"`
 	// AssumeStopped confirms that the absent metadata nodes are stopped, where the network does not show it.
 	AssumeStopped bool `json:"assume_stopped,omitempty"`
+	// DiscardSplits accepts the loss of the commits of reachable groups whose split the surviving control replicas lack.
+	DiscardSplits bool `json:"discard_splits,omitempty"`
 }
 
 // ForceRecoverResult holds the current history ID and the groups that were recovered.

@@ -2925,6 +2925,9 @@ components:
         assume_stopped:
           description: Confirms that the absent metadata nodes are stopped, where the network does not show it.
           type: boolean
+        discard_splits:
+          description: Accepts the loss of the commits of reachable groups whose split the surviving replicas of the control group lack.
+          type: boolean
     ForceRecoverResult:
       description: Holds the current history ID and the groups that were recovered.
       type: object

@@ -109,6 +109,11 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 			return nil, err
 		}
 	}
+	if !request.DiscardSplits {
+		if err := checkSplitsAreKnown(survey, groupIDs); err != nil {
+			return nil, err
+		}
+	}
 	// A caller that disconnects must not stop the recovery between its steps.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forceRecoveryTimeout)
 	defer cancel()

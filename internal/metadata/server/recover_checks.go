@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
 	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
@@ -95,6 +96,24 @@ func checkSurvivors(survey *clusterstatus.Survey, coordinatorID string, runningA
 		}
 	}
 	return nil
+}
+
+// checkSplitsAreKnown fails if the recovery of stoppedGroupIDs may undo the split of a group that a reachable node holds.
+// That needs the control group and the parent to lose the split. Without a quorum neither log can be applied, so
+// the check assumes it for a group that the applied map lacks, if a shard with a lower ID is among stoppedGroupIDs.
+func checkSplitsAreKnown(survey *clusterstatus.Survey, stoppedGroupIDs []uint32) error {
+	if !slices.Contains(stoppedGroupIDs, control.GroupID) {
+		return nil
+	}
+	childIDs := slices.DeleteFunc(survey.ListUnmappedChildren(), func(childID uint32) bool {
+		return !slices.ContainsFunc(stoppedGroupIDs, func(groupID uint32) bool { return groupID != control.GroupID && groupID < childID })
+	})
+	if len(childIDs) == 0 {
+		return nil
+	}
+	return rpc.Errorf(rpc.FailedPrecondition, "groups %v are on reachable nodes, but come from splits that the surviving replicas of the control group do not show. "+
+		"If those of their parent shards lack the splits too, a recovery loses every commit of these groups, although their disks are healthy; nothing was changed. "+
+		"Start an absent metadata node, or run the command again with --discard-splits to accept that loss", childIDs)
 }
 
 func describeClosedStorage(host *controlpb.HostStatus) string {

@@ -39,7 +39,7 @@ func requestRecovery(ctx context.Context, pool *rpc.Pool, addresses []string, op
 	}
 	request := &controlpb.ForceRecoverRequest{
 		Force: options.Force, AssumeStopped: options.AssumeStopped, Addresses: addresses, ReachedAddressesByNode: reachedAddressesByNode,
-		RequestId: requestID,
+		RequestId: requestID, DiscardSplits: options.DiscardSplits,
 	}
 	var result controlpb.ForceRecoverResult
 	err = pool.Call(ctx, address, control.MethodForceRecover, request, &result)

@@ -69,6 +69,17 @@ func (s *Survey) ListGroupsToRecover() (groupIDs []uint32) {
 	return groupIDs
 }
 
+// ListUnmappedChildren returns the groups that s.Map lacks and that have applied entries on a node that has answered.
+// It returns nil without a map, which alone tells a child from an initial shard.
+func (s *Survey) ListUnmappedChildren() (groupIDs []uint32) {
+	for groupID := uint32(len(s.Map.Groups)); len(s.Map.Groups) > 0 && groupID < s.CountGroups(); groupID++ {
+		if !s.isUnformedChild(int(groupID)) {
+			groupIDs = append(groupIDs, groupID)
+		}
+	}
+	return groupIDs
+}
+
 // FindAbsentMetadataNode returns the ID of a metadata node that is not removed and has not answered, or "".
 func (s *Survey) FindAbsentMetadataNode() string {
 	for _, member := range s.Map.ListNodes(clustermap.RoleMetadata) {

@@ -5062,6 +5062,7 @@ type ForceRecoverRequest struct {
 	AssumeStopped          bool              `protobuf:"varint,4,opt,name=assume_stopped,json=assumeStopped,proto3" json:"assume_stopped,omitempty"`
 	// If set, a retry of the last successful request returns its result.
 	RequestId     string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	DiscardSplits bool   `protobuf:"varint,200,opt,name=discard_splits,json=discardSplits,proto3" json:"discard_splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5129,6 +5130,13 @@ func (x *ForceRecoverRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *ForceRecoverRequest) GetDiscardSplits() bool {
+	if x != nil {
+		return x.DiscardSplits
+	}
+	return false
 }
 
 type ForceRecoverResult struct {
@@ -5686,7 +5694,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x15displaced_directories\x18> \x03(\tR\x14displacedDirectories\x12+\n" +
 	"\x11supported_version\x18P \x01(\rR\x10supportedVersionB\n" +
 	"\n" +
-	"\b_lineage\"\xd7\x02\n" +
+	"\b_lineage\"\xff\x02\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12{\n" +
@@ -5694,7 +5702,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0eassume_stopped\x18\x04 \x01(\bR\rassumeStopped\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
-	" \x01(\tR\trequestId\x1aI\n" +
+	" \x01(\tR\trequestId\x12&\n" +
+	"\x0ediscard_splits\x18\xc8\x01 \x01(\bR\rdiscardSplits\x1aI\n" +
 	"\x1bReachedAddressesByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +

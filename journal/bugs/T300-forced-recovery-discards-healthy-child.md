@@ -1,0 +1,9 @@
+# T300: a forced recovery discarded a healthy shard without saying so
+
+If the survivors of both the control group and a parent shard preceded a split, `cluster force-recover --yes` lost every commit of the child, although the child's nodes were running. The command's help and the runbook said that only the commits of absent nodes are lost. Only the limits of the page on shards had the exception.
+
+The command now refuses, before it changes anything, if a reachable node has applied entries of a group that the surviving map lacks. It names the groups, and `--discard-splits` accepts the loss. `TestForcedRecoveryNamesAHealthyChildBeforeItDiscardsIt` covers it.
+
+The check is conservative, because no log can be applied without a quorum: it also refuses if the split is in an unapplied part of a surviving log, and the flag then loses nothing. It sees nothing if no survivor has applied any map, or if the child's nodes have restarted before they stored any applied entry. The help text covers those cases.
+
+Adopting the child would lose less. It needs the child's voters and range in the recovered map, and a rule that tells it from a child that an earlier recovery gave up. That was not built.
