@@ -1,12 +1,17 @@
 // Package independent checks the promises of docs/operators/guarantees.md from outside.
 //
-// It uses only the HTTP API, the Go SDK, cluster.json and the CLI, with sync, and the
+// It uses only the HTTP API, the Go SDK, cluster.json and the CLI, with sync and the drive, and the
 // fault injection of a build with -tags faults. A workload records every request and reply
 // while nodes and clients fail, and a checker compares the record with a model built from the final journal.
 //
 //	go test ./test/independent
+//	go test ./test/independent -v -run TestProfiles -profiles -parallel 4 -timeout 0
 //	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 10m -writers 32 -watchers 400 -aged-revisions 1000000 -discount-stalls=false
 //	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 5m -seed 2 -scenarios client -syncs 5 -write-interval 30ms
+//
+// PROMISES.md lists the promises. TestProfiles runs the workload once for each profile of profiles_test.go: with drives,
+// an office cache, streamed renders, interrupted splits, sites, a rolling upgrade and each kind of restore.
+// Run a test with -drives in a private mount namespace, as TestProfiles does.
 //
 // By default a delay excludes the time for which the test process itself waited for a CPU or the disk.
 //

@@ -145,11 +145,15 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			doctored := buildValidRecord()
 			test.modify(doctored)
-			var promises []string
-			for _, found := range checkRecord(doctored, 5*time.Second).violations {
-				promises = append(promises, found.promise)
-			}
-			require.Contains(t, promises, test.promise)
+			requireViolation(t, doctored, test.promise)
 		})
 	}
+}
+
+func requireViolation(t *testing.T, doctored *record, promise string) {
+	var promises []string
+	for _, found := range checkRecord(doctored, 5*time.Second).violations {
+		promises = append(promises, found.promise)
+	}
+	require.Contains(t, promises, promise)
 }

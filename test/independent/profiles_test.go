@@ -33,7 +33,7 @@ type profile struct {
 
 // The longest profiles are first, so that none of them runs alone at the end.
 var profiles = []profile{
-	{"nodes", nil, []string{"P1 http", "P1 channel"}},
+	{"nodes", []string{"-max-fault-duration", "2s"}, []string{"P1 http", "P1 channel"}},
 	{"sites", []string{"-sites", "-scenarios", "^site|^power loss of all"}, []string{"sites saves during an outage", "P1 sites"}},
 	{"upgrade", []string{"-upgrade", "-scenarios", "^(pause|partition|client crashes and pauses|crash of all nodes)$"}, []string{"upgrade writes before finalize"}},
 	{"drive", []string{"-drives", "2", "-syncs", "1", "-media", "-duration", "90s", "-scenarios", "^(pause|partition|power loss|client)"}, []string{"P2 drive", "P4 drive"}},
@@ -78,7 +78,7 @@ func runProfile(t *testing.T, selected profile, pathPrefix string, result *summa
 	require.NoError(t, err)
 	defer logFile.Close()
 	arguments := slices.Concat([]string{os.Args[0], "-test.v", "-test.run", "UnderFaults", "-binary", *binaryPath, "-summary", pathPrefix + ".json",
-		"-seed", fmt.Sprint(*seed), "-aged-revisions", "500"}, selected.arguments, flag.Args())
+		"-seed", fmt.Sprint(*seed), "-aged-revisions", "500", "-max-fault-duration", "7s"}, selected.arguments, flag.Args())
 	if os.Getuid() == 0 { // A private mount namespace releases the drives of a run that is killed.
 		arguments = append([]string{"unshare", "--mount"}, arguments...)
 	}

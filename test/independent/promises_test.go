@@ -85,6 +85,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if *hasSites {
 		arguments = append(arguments, "--sites", fmt.Sprint(siteCount))
 	}
+	if *hasMedia {
+		arguments = append(arguments, "--set", "block.size=4MiB")
+	}
 	binary := *binaryPath
 	if *isUpgrade {
 		binary = testcluster.BuildPreviousRelease(t)

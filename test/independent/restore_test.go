@@ -125,7 +125,7 @@ func (f *faultInjector) restoreBackup(revoked *device) {
 	}
 	f.recordResubmission(c.newDevice(f.t, d.owner.token))
 	c.requireExitCode(f.t, 0, c.admin, "gc", "resume")
-	c.admin.requireStatus(f.t, 200, "POST", "/v1/gc/runs", object{"grace_period": "0s"})
+	c.requireExitCode(f.t, 0, c.admin, "gc", "run", "--grace-period", "0s")
 	readCount := len(f.record.Reads)
 	runInParallel(f.record.Writes, func(_ int, write *writeRecord) bool {
 		outcome := write.getOutcome()
