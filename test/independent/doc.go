@@ -5,7 +5,7 @@
 // while nodes and clients fail, and a checker compares the record with a model built from the final journal.
 //
 //	go test ./test/independent
-//	go test ./test/independent -v -run TestProfiles -profiles -parallel 4 -timeout 0
+//	scripts/check-promises
 //	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 10m -writers 32 -watchers 400 -aged-revisions 1000000 -discount-stalls=false
 //	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 5m -seed 2 -scenarios client -syncs 5 -write-interval 30ms
 //
