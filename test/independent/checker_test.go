@@ -34,7 +34,8 @@ type checker struct {
 	delays     []time.Duration // From acknowledgement to delivery, sorted.
 	// maxDelays holds the longest delay by timelineStep of the entry's first observation.
 	maxDelays          map[time.Duration]time.Duration
-	maxDiscountedDelay time.Duration  // The longest delay without the stalls of the test machine.
+	maxMeasuredDelay   time.Duration  // The longest delay of a delivery or a first subscription.
+	maxDiscountedDelay time.Duration  // The same without the stalls of the test machine.
 	checkCounts        map[string]int // Checked operations by promise and interface.
 	exemptCount        int            // Deliveries that overlapped a quorum outage.
 	erasureCount       int            // Pairs of a purge and a disk scan that had to lack its content.
@@ -106,7 +107,7 @@ func (c *checker) isLate(name string, span interval, maxDelay time.Duration) boo
 	}
 	c.checkCounts[name]++
 	delay := span.End - span.Start - c.record.sumStalls(span)
-	c.maxDiscountedDelay = max(c.maxDiscountedDelay, delay)
+	c.maxMeasuredDelay, c.maxDiscountedDelay = max(c.maxMeasuredDelay, span.End-span.Start), max(c.maxDiscountedDelay, delay)
 	return maxDelay > 0 && delay > maxDelay
 }
 

@@ -174,7 +174,7 @@ func (w *workload) reportResults(t *testing.T) {
 	require.Positive(t, count)
 	t.Logf("%d deliveries: p50 %s, p99 %s, maximum %s", count, result.delays[count/2], result.delays[count*99/100], result.delays[count-1])
 	if *summaryPath != "" {
-		data, err := json.Marshal(summary{CheckCounts: result.checkCounts, ViolationCounts: violationCounts, MaxDelay: result.delays[count-1],
+		data, err := json.Marshal(summary{CheckCounts: result.checkCounts, ViolationCounts: violationCounts, MaxDelay: result.maxMeasuredDelay,
 			MaxDiscountedDelay: result.maxDiscountedDelay, StallDuration: w.record.sumStalls(interval{0, w.getTime()})})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(*summaryPath, data, 0o600))
