@@ -27,3 +27,5 @@ A user's name is in every journal entry and cannot change.
 ## Lookups
 
 A provider asks for `userName eq` before each creation. A scan would make the first cycle quadratic, so each gateway's account cache indexes sign-in names and external IDs.
+[The measurements](../docs/operators/performance.md#scim) show lookups and deactivations at the same speed with 4,000 and 40,000 users, and creation in linear time.
+A full listing is still quadratic, because each page sorts all users: 34 ms a page at 40,000. A run on an idle machine exceeded its time limit and gave no figures.

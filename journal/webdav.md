@@ -45,3 +45,11 @@ A `PUT` chooses its target after the body is stored. A colleague's save during a
 
 A lock token is a lease beside the file's ordinary lock, in the shard. It is removed with that lock. Directory locks are stored in the same way but enforced by gateways:
 checking ancestors in the state machine would add lookups to every save, for a feature that only the conformance suite was seen to use.
+
+## Speed
+
+[The manual](../docs/operators/performance.md#webdav) has the table. rclone needs 11 ms for each download and 33 ms for each upload of a small file, while plain requests need 0.8 and 2 ms at the same concurrency.
+That fits a pause of 10 ms between rclone's requests and three requests for each upload, so the gateway is not what limits it.
+A large upload takes 2.3 times as long as `tessera put`. It is one stream that the gateway must cut and hash; that was not profiled.
+
+Listing a directory of 200,000 files sent 144 MB, and raised the gateway's peak memory from 71 to 77 MB. An upload of 1,500 MiB raised it to 105 MB.
