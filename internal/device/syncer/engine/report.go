@@ -60,7 +60,7 @@ func (e *Engine) BuildReport() status.Report {
 		}
 		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !e.usage.IsContendedLock(node) && !isWaiting[node] {
 			e.reportUnsyncedNode(&report, node)
-		} else if needsHydration := e.storage.NeedsHydration(node); needsHydration && e.queue.IsBlocked(node) {
+		} else if needsHydration := e.storage.NeedsHydration(node); needsHydration && e.queue.HasCurrentError(node) {
 			report.AddBlocked(node.GetDisplayPath(), e.queue.GetReason(node))
 		} else if needsHydration {
 			report.AddPending(node.GetDisplayPath(), cmp.Or(e.queue.GetReason(node), "downloading to keep it on this device"))
@@ -123,10 +123,10 @@ func (e *Engine) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 	}
 	reason := "changed on the server"
 	switch hold := e.holds.GetUploadHold([]*tree.Node{node}); {
-	case e.queue.IsBlocked(node):
+	case e.queue.HasCurrentError(node):
 		report.AddBlocked(node.GetDisplayPath(), e.queue.GetReason(node))
 		return
-	case e.queue.IsBlocked(node.FindDocument()):
+	case e.queue.HasCurrentError(node.FindDocument()):
 		report.AddBlocked(node.GetDisplayPath(), e.queue.GetReason(node.FindDocument()))
 		return
 	case !e.holds.IsReturnedEntry(node) && (e.holds.AwaitsBlockedDeletion(node) || e.holds.FindReturnedAncestor(node) != nil):

@@ -85,7 +85,7 @@ func (f *Follower) UpdateRemoteTree(ctx context.Context) bool {
 		f.Session.RequestJournalRead()
 	}
 	if delivered.IsReconnected {
-		f.Queue.CancelDelays()
+		f.Queue.HandleReconnection()
 	} else if !f.Session.IsRetryDue() {
 		return false
 	}

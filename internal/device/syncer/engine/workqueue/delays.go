@@ -41,6 +41,7 @@ type delay struct {
 	reason       string
 	attemptCount int
 	retryTime    time.Time // Zero once it has passed.
+	isStale      bool      // The failure preceded a reconnection.
 }
 
 // HandleFailure schedules the retry of node after err, which may be nil.
@@ -113,6 +114,14 @@ func (q *Queue) requeueDelayed(deadline time.Time) {
 // CancelDelays retries all delayed nodes now.
 func (q *Queue) CancelDelays() { q.requeueDelayed(Never) }
 
+// HandleReconnection retries all delayed nodes now. The outage may have caused their failures, so those are no longer reported.
+func (q *Queue) HandleReconnection() {
+	for _, previous := range q.delays {
+		previous.isStale = true
+	}
+	q.CancelDelays()
+}
+
 // HasScheduledRetry reports whether a delay has an end.
 func (q *Queue) HasScheduledRetry() bool { return q.nextRetryTime.Before(Never) }
 
@@ -124,8 +133,13 @@ func (q *Queue) HasDelay(node *tree.Node, class DelayClass) bool {
 	return q.delays[node] != nil && q.delays[node].class == class
 }
 
-// IsBlocked reports whether the last failure of node is reported to the user.
+// IsBlocked reports whether the last failure of node was an error, as opposed to a race or an open file.
 func (q *Queue) IsBlocked(node *tree.Node) bool { return q.HasDelay(node, delayBlocked) }
+
+// HasCurrentError reports whether node is blocked by a failure since the last reconnection. Status shows only those.
+func (q *Queue) HasCurrentError(node *tree.Node) bool {
+	return q.IsBlocked(node) && !q.delays[node].isStale
+}
 
 // IsTransient reports whether node has had no failure, or one that a rescan resolves.
 func (q *Queue) IsTransient(node *tree.Node) bool {

@@ -67,3 +67,18 @@ func TestDeferredNodeWaitsForProgressOrItsDeadline(t *testing.T) {
 		require.Same(t, node, queue.PopNode())
 	}
 }
+
+func TestErrorBeforeAReconnectionIsNotReportedUntilItRecurs(t *testing.T) {
+	now, node := time.Unix(1000, 0), &tree.Node{}
+	queue := newTestQueue(&now)
+	queue.HandleFailure(node, assert.AnError)
+	require.True(t, queue.HasCurrentError(node))
+
+	queue.HandleReconnection()
+	require.False(t, queue.HasCurrentError(node))
+	queue.StartPass()
+	require.Same(t, node, queue.PopNode())
+
+	queue.HandleFailure(node, assert.AnError)
+	require.True(t, queue.HasCurrentError(node))
+}
