@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
@@ -45,15 +44,9 @@ func (r *replica) checkHistory(group *multiraft.Group, historyID string) *journa
 // A shard whose record is current does not need the control group.
 func (s *Service) recordHistories(ctx context.Context, getEndpoint func(group uint32) (*endpoint, error)) {
 	for wait.Sleep(ctx, historyCheckInterval) == nil {
-		s.mutex.RLock()
-		replicas := maps.Clone(s.replicas)
-		s.mutex.RUnlock()
 		var updates sync.WaitGroup
-		for id, replica := range replicas {
-			target, err := getEndpoint(uint32(id))
-			if err != nil || target.group.Status().Role != multiraft.RoleLeader {
-				continue
-			}
+		for led := range s.iterateLedShards(getEndpoint, nil) {
+			id, replica, target := led.id, led.replica, led.target
 			if replica.checkHistory(target.group, s.histories.GetCachedHistoryID()) == nil {
 				if max(replica.getFormatVersion(), api.BaseClusterVersion) < s.histories.GetCachedClusterVersion() {
 					target.group.ProposeAsync(target.encodeBatch(nil), func(any, error) {}) // An empty entry raises the version of an idle shard.

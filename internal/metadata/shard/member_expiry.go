@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
-	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 )
 
 const (
@@ -25,15 +23,9 @@ const (
 // removeExpiredMembersPeriodically serves the shards that this node leads, until ctx ends.
 func (s *Service) removeExpiredMembersPeriodically(ctx context.Context, getEndpoint func(group uint32) (*endpoint, error)) {
 	for wait.Sleep(ctx, expiryCheckInterval) == nil {
-		s.mutex.RLock()
-		replicas := maps.Clone(s.replicas)
-		s.mutex.RUnlock()
 		var removals sync.WaitGroup
-		for id, replica := range replicas {
-			// A shard that is being restored has no history yet, and must stay unchanged.
-			if target, err := getEndpoint(uint32(id)); err == nil && replica.history.Load() != nil && target.group.Status().Role == multiraft.RoleLeader {
-				removals.Go(func() { target.removeExpiredMembers(ctx) })
-			}
+		for led := range s.iterateLedShards(getEndpoint, (*replica).hasHistory) {
+			removals.Go(func() { led.target.removeExpiredMembers(ctx) })
 		}
 		removals.Wait()
 	}

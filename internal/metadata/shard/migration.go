@@ -2,11 +2,9 @@ package shard
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
-	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 )
 
 const (
@@ -20,22 +18,15 @@ const (
 
 // runMigrations proposes the migration steps of the shards that this node leads, until ctx ends.
 func (s *Service) runMigrations(ctx context.Context, getEndpoint func(group uint32) (*endpoint, error)) {
+	needsStep := func(r *replica) bool { return r.needsMigrationStep.Load() }
 	for delay := migrationCheckInterval; wait.Sleep(ctx, delay) == nil; {
-		s.mutex.RLock()
-		replicas := maps.Clone(s.replicas)
-		s.mutex.RUnlock()
 		delay = migrationCheckInterval
-		for id, replica := range replicas {
-			if !replica.needsMigrationStep.Load() {
-				continue
-			}
-			if target, err := getEndpoint(uint32(id)); err == nil && target.group.Status().Role == multiraft.RoleLeader {
-				stepContext, cancel := context.WithTimeout(ctx, migrationStepTimeout)
-				_, _ = target.group.Propose(stepContext, target.encodeBatch(nil)) // A later round repeats a lost step.
-				cancel()
-				delay = migrationStepInterval
-				break // The order of a map is random, so the shards take turns.
-			}
+		for led := range s.iterateLedShards(getEndpoint, needsStep) {
+			stepContext, cancel := context.WithTimeout(ctx, migrationStepTimeout)
+			_, _ = led.target.group.Propose(stepContext, led.target.encodeBatch(nil)) // A later round repeats a lost step.
+			cancel()
+			delay = migrationStepInterval
+			break // The order is random, so the shards take turns.
 		}
 	}
 }
