@@ -17,6 +17,7 @@ contents:
   - {src: dist/staging/completion.zsh, dst: /usr/share/zsh/vendor-completions/_tessera}
   - {src: dist/staging/completion.fish, dst: /usr/share/fish/vendor_completions.d/tessera.fish}
   - {src: LICENSE, dst: /usr/share/doc/tessera/copyright}
+  - {src: README.md, dst: /usr/share/doc/tessera/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/tessera/CHANGELOG.md}
   - {src: docs, dst: /usr/share/doc/tessera/docs, type: tree}
   - {src: deploy/monitoring, dst: /usr/share/tessera/monitoring, type: tree}
