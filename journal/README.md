@@ -182,7 +182,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Library contracts](library-contracts.md)
 - [Fuzzing](fuzzing.md)
 - [Making CI reliable and faster](test-reliability.md)
-- [Where the manual promises less than the brief](promises-and-limits.md)
+- [Where the manual promises less than the requirements](promises-and-limits.md)
 - [The load generator](load-generator.md)
 - [Measuring video, offices and sites](measuring-video.md)
 
