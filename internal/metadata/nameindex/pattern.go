@@ -23,7 +23,7 @@ type Pattern struct {
 	trigramHashes []uint32
 }
 
-// ParsePattern splits query into words at white space and at "*". An error is an *api.Problem.
+// ParsePattern splits query into words at white space, asterisks and quotation marks. An error is an *api.Problem.
 func ParsePattern(query string) (Pattern, error) {
 	switch {
 	case len(query) > api.MaxSearchQueryBytes:
@@ -33,7 +33,7 @@ func ParsePattern(query string) (Pattern, error) {
 	case strings.ContainsRune(query, '/'):
 		return Pattern{}, api.NewProblem(api.CodeInvalidRequest, `query %q contains "/", but search matches names, not paths`, query)
 	}
-	words := bytes.FieldsFunc(appendFolded(nil, query), func(character rune) bool { return unicode.IsSpace(character) || character == '*' })
+	words := bytes.FieldsFunc(appendFolded(nil, query), func(character rune) bool { return unicode.IsSpace(character) || character == '*' || character == '"' })
 	if len(words) == 0 {
 		return Pattern{}, api.NewProblem(api.CodeInvalidRequest, "query is %q, expected at least one word", query)
 	}
@@ -59,7 +59,7 @@ func (p Pattern) matchesFolded(foldedText []byte) bool {
 	return true
 }
 
-// appendFolded appends text without differences of case, Unicode normalization form, character width and diacritics.
+// appendFolded appends text without differences of case, Unicode normalization form, character width, diacritics and typographic punctuation.
 func appendFolded(buffer []byte, text string) []byte {
 	start := len(buffer)
 	buffer = append(buffer, text...)
@@ -74,6 +74,13 @@ func appendFolded(buffer []byte, text string) []byte {
 	return buffer
 }
 
+// asciiReplacer covers the lowercase Latin letters and the punctuation that have an ASCII spelling but no Unicode decomposition.
+// The keyboards of phones replace ASCII apostrophes, quotation marks and hyphens as the user types.
+var asciiReplacer = strings.NewReplacer(
+	"ł", "l", "ø", "o", "đ", "d", "ð", "d", "ħ", "h", "ŧ", "t", "ı", "i", "æ", "ae", "œ", "oe", "þ", "th",
+	"‘", "'", "’", "'", "ʼ", "'", "“", `"`, "”", `"`, "„", `"`, "‐", "-", "–", "-", "—", "-",
+)
+
 // foldUnicode removes only the block Combining Diacritical Marks. Other marks, such as Indic vowel signs, distinguish words.
 func foldUnicode(text string) string {
 	folded := cherokee.CompleteFolding(cases.Fold().String(norm.NFKD.String(text)))
@@ -82,7 +89,7 @@ func foldUnicode(text string) string {
 			return -1
 		}
 		return character
-	}, folded))
+	}, asciiReplacer.Replace(folded)))
 }
 
 // hashTrigram hashes the first three bytes of text.
