@@ -232,6 +232,10 @@ func (f fixture) testRevisionPreviews(t *testing.T) {
 	p.activateControl("Show current")
 	p.waitForText("second draft")
 
+	p.writeRemoteFile("latin1.txt", 0, "caf\xe9") // The last byte starts an incomplete UTF-8 sequence.
+	p.openTab("files/latin1.txt")
+	p.waitForText("This browser cannot preview the file.")
+
 	p.writeRemoteFile("brief.pdf", 0, document)
 	p.writeRemoteFile("page.pdf", 0, "<html><script>localStorage.hasRunScript = 1</script>")
 	for _, name := range []string{"page.pdf", "brief.pdf"} {

@@ -3,9 +3,9 @@ import {getMediaKind} from './format.js';
 
 const MAX_TEXT_BYTES = 64 * 1024;
 
-async function readTextPrefix(url) {
+async function readTextPrefix(url, size) {
   const response = await fetch(url, {headers: {Range: `bytes=0-${MAX_TEXT_BYTES - 1}`}});
-  const text = new TextDecoder('utf-8', {fatal: true}).decode(await response.arrayBuffer(), {stream: true});
+  const text = new TextDecoder('utf-8', {fatal: true}).decode(await response.arrayBuffer(), {stream: size > MAX_TEXT_BYTES});
   if (!response.ok || text.includes('\0')) throw new Error(`${url} is not readable as text`);
   return text;
 }
@@ -32,7 +32,7 @@ export function createPreview(name, size, url) {
     const checkPicture = ({target}) => target.videoWidth === 0 ? container.append(pictureHint) : pictureHint.remove();
     container.append(createElement(kind, {src: url, controls: true, playsinline: true, preload: 'metadata', 'aria-label': name, onerror: showFallback, onloadedmetadata: checkPicture}));
   } else {
-    readTextPrefix(url).then((text) => container.append(createElement('pre', {tabindex: 0}, text, size > MAX_TEXT_BYTES && '\n…')), showFallback);
+    readTextPrefix(url, size).then((text) => container.append(createElement('pre', {tabindex: 0}, text, size > MAX_TEXT_BYTES && '\n…')), showFallback);
   }
   return container;
 }
