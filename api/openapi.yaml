@@ -1835,6 +1835,7 @@ paths:
         - $ref: "#/components/parameters/link_key"
         - $ref: "#/components/parameters/idempotency_key"
         - {name: sender, in: query, description: The unverified name that members see., schema: {type: string}}
+        - {name: file_set, in: query, description: As in LinkCommitRequest., schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -3862,6 +3863,7 @@ components:
       properties:
         name: {type: string}
         sender: {type: string}
+        file_set: {type: string}
         size: {type: integer, format: int64}
     LinkPage:
       description: A staged page.
@@ -3876,6 +3878,11 @@ components:
       properties:
         name: {type: string, description: "One name, without a leading dot, a backslash or a control character."}
         sender: {type: string, description: The unverified name that members see. At most 100 bytes.}
+        file_set:
+          description: >-
+            An ID that files share if they are valid only together, as a database and its log are. A file gets a name that makes it
+            the companion of another only if both have the same ID. At most 32 ASCII letters, digits and hyphens.
+          type: string
         blocks: {type: array, items: {$ref: "#/components/schemas/BlockClaim"}}
         pages: {type: array, items: {type: string}}
     ShareLink:

@@ -17,6 +17,7 @@ const (
 	DefaultUploadLimitBytes = 100_000_000_000
 	MaxUploadLimitBytes     = 1 << 50
 	MaxFilesPerUploadLink   = 100_000
+	MaxFileSetIDBytes       = 32
 )
 
 // HeaderLinkKey holds LinkKey.Key on a request through a link that has a password. A browser sends a cookie instead.
@@ -47,6 +48,8 @@ type LinkUploadCheck struct {
 	Name   string `json:"name"`
 	Sender string `json:"sender,omitempty"`
 	Size   int64  `json:"size"`
+	// FileSet is as in LinkCommitRequest.
+	FileSet string `json:"file_set,omitempty"`
 }
 
 // LinkPage is the reply to POST /v1/shared/{token}/pages.
@@ -59,9 +62,12 @@ type LinkPage struct {
 type LinkCommitRequest struct {
 	Name string `json:"name"`
 	// Sender is the unverified name that members see.
-	Sender string       `json:"sender,omitempty"`
-	Blocks []BlockClaim `json:"blocks,omitempty"`
-	Pages  []string     `json:"pages,omitempty"`
+	Sender string `json:"sender,omitempty"`
+	// FileSet is an ID that files share if they are valid only together, as a database and its log are.
+	// A file gets a name that makes it the companion of another only if both have the same ID, which is not empty.
+	FileSet string       `json:"file_set,omitempty"`
+	Blocks  []BlockClaim `json:"blocks,omitempty"`
+	Pages   []string     `json:"pages,omitempty"`
 }
 
 // MaxLinkUploadBytes is the size of the largest file that has blocks of blockSize.
@@ -71,14 +77,31 @@ func MaxLinkUploadBytes(blockSize int) int64 {
 
 // LinkOrigin identifies the upload link through which a revision arrived. It is stored as the revision's device ID.
 type LinkOrigin struct {
-	LinkID, Label, Sender string
+	LinkID, FileSet, Label, Sender string
+}
+
+// IsInSameFileSet reports whether o and other have the same link and the same FileSet, which is not empty.
+func (o LinkOrigin) IsInSameFileSet(other LinkOrigin) bool {
+	return o.FileSet != "" && o.FileSet == other.FileSet && o.LinkID == other.LinkID
+}
+
+// ValidateFileSetID accepts up to MaxFileSetIDBytes ASCII letters, digits and hyphens. An error is a *Problem.
+func ValidateFileSetID(id string) error {
+	isInvalid := func(character rune) bool {
+		return character >= utf8.RuneSelf || !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '-'
+	}
+	if len(id) > MaxFileSetIDBytes || strings.ContainsFunc(id, isInvalid) {
+		return NewProblem(CodeInvalidRequest, "file_set is %.64q, expected at most %d ASCII letters, digits and hyphens", id, MaxFileSetIDBytes)
+	}
+	return nil
 }
 
 const linkDevicePrefix = "link:"
 
 // FormatDevice returns "link:ID:LABEL:SENDER", with "%25" and "%3A" for the percent signs and colons of the label.
+// With a FileSet, "/FILE_SET" follows the ID.
 func (o LinkOrigin) FormatDevice() string {
-	return linkDevicePrefix + o.LinkID + ":" + strings.NewReplacer("%", "%25", ":", "%3A").Replace(o.Label) + ":" + o.Sender
+	return linkDevicePrefix + strings.TrimSuffix(o.LinkID+"/"+o.FileSet, "/") + ":" + strings.NewReplacer("%", "%25", ":", "%3A").Replace(o.Label) + ":" + o.Sender
 }
 
 // ParseLinkOrigin is the inverse of LinkOrigin.FormatDevice. isLink is false for the ID of a device.
@@ -87,7 +110,8 @@ func ParseLinkOrigin(device string) (origin LinkOrigin, isLink bool) {
 	if len(fields) != 4 || !strings.HasPrefix(device, linkDevicePrefix) {
 		return origin, false
 	}
-	return LinkOrigin{LinkID: fields[1], Label: strings.NewReplacer("%25", "%", "%3A", ":").Replace(fields[2]), Sender: fields[3]}, true
+	linkID, fileSet, _ := strings.Cut(fields[1], "/")
+	return LinkOrigin{LinkID: linkID, FileSet: fileSet, Label: strings.NewReplacer("%25", "%", "%3A", ":").Replace(fields[2]), Sender: fields[3]}, true
 }
 
 // isUnsafeInText selects the characters that could hide or reorder the text around them.

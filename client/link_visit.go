@@ -69,7 +69,7 @@ func (v *LinkVisit) UploadFile(ctx context.Context, file api.LinkUploadCheck, so
 	if _, err := callJSON[struct{}](ctx, v.client, v.newRequest(http.MethodPost, "/upload"), file); err != nil {
 		return err
 	}
-	commit := api.LinkCommitRequest{Name: file.Name, Sender: file.Sender}
+	commit := api.LinkCommitRequest{Name: file.Name, Sender: file.Sender, FileSet: file.FileSet}
 	if commit.Blocks, err = v.uploadBlocks(ctx, source, file.Size, int64(info.BlockSize)); err != nil {
 		return err
 	}

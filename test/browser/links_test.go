@@ -4,6 +4,7 @@ package browser
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ func TestProtectedLinks(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Settings: map[string]string{"block.size": "4194304"}})
 	t.Run("a password opens playback and the archive", f.testLinkPassword)
 	t.Run("an upload from a phone resumes after a cut and a reload", f.testUploadLink)
+	t.Run("a repeated selection skips sent files and pairs a log with its own database", f.testRepeatedSelection)
 }
 
 func (f fixture) testLinkPassword(t *testing.T) {
@@ -55,6 +57,40 @@ func (p *page) cutNetworkAfterBatches(passedCount int) {
 			send.call(this, body);
 		};
 	} true`)
+}
+
+func (f fixture) testRepeatedSelection(t *testing.T) {
+	namespace := f.CreateNamespace(f.bob.Client, "Catalogs")
+	_, err := f.bob.WriteFile(t.Context(), namespace, "inbox/notes.txt", 0, nil)
+	require.NoError(t, err)
+	link, err := f.bob.CreateLink(t.Context(), namespace, "inbox", client.LinkOptions{IsUpload: true})
+	require.NoError(t, err)
+	visitor := openPage(t, f.bob.FormatShareURL(link))
+	visitor.waitForText("Select files")
+	takePath := visitor.writeLocalFile("take.mov", "take", time.Now())
+	visitor.pickFiles(takePath, visitor.writeLocalFile("a.db", "first database", time.Now()))
+	visitor.waitForText("2 saved")
+
+	visitor.runActions(chromedp.Reload())
+	visitor.waitForText("Select files")
+	visitor.pickFiles(takePath, visitor.writeLocalFile("a.db", "second database", time.Now()), visitor.writeLocalFile("a.db-wal", "second log", time.Now()))
+	visitor.waitForText("take.mov: already sent")
+	visitor.activateControl("Skip")
+	visitor.waitForText("2 saved")
+	visitor.pickFiles(takePath)
+	visitor.activateControl("Send again")
+	visitor.waitForText("3 saved")
+
+	contentByName := map[string]string{}
+	for file, err := range f.bob.List(t.Context(), namespace, client.Children, client.Query{Path: "inbox"}) {
+		require.NoError(t, err)
+		content, err := f.bob.ReadFile(t.Context(), namespace, file.Path, 0)
+		require.NoError(t, err)
+		contentByName[strings.TrimPrefix(file.Path, "inbox/")] = string(content)
+	}
+	require.Equal(t, map[string]string{
+		"notes.txt": "", "take.mov": "take", "take (2).mov": "take", "a.db": "first database", "a (2).db": "second database", "a (2).db-wal": "second log",
+	}, contentByName)
 }
 
 func (f fixture) testUploadLink(t *testing.T) {

@@ -190,9 +190,10 @@ func (c linkCase) testRefusals() {
 	c.sendBlock(upload, []byte("eleven byte")).requireProblem(413, "too_large")
 	claim := c.uploadClaim(upload, "sixsix")
 	c.visitor.send("POST", upload+"/commits", object{"name": "a", "blocks": []any{claim, claim}}).requireProblem(413, "too_large")
+	c.visitor.send("PUT", upload+"/files/a?file_set=a:b", "a").requireProblem(400, "invalid_request")
 	c.owner.requireHeadSeq(c.prefix, 1)
 	for range 2 {
-		c.visitor.send("PUT", upload+"/files/a", "ten bytes.", "Idempotency-Key", "key").requireStatus(204)
+		c.visitor.send("PUT", upload+"/files/a?file_set=set-1", "ten bytes.", "Idempotency-Key", "key").requireStatus(204)
 	}
 	c.visitor.send("PUT", upload+"/files/b", "a").requireProblem(413, "too_large")
 }
@@ -212,6 +213,8 @@ func (c linkCase) testQuota() {
 	administrator.send("PATCH", c.prefix, object{"quota_bytes": 0, "archived": true}).requireStatus(200)
 	c.sendBlock(upload, []byte("content")).requireProblem(409, "namespace_archived")
 	c.visitor.send("POST", upload+"/commits", object{"name": "empty"}).requireProblem(409, "namespace_archived")
+	links := c.owner.send("GET", c.prefix+"/links", nil).requireJSON(200)["links"]
+	require.Equal(c, []any{"its namespace is archived"}, collectField(links, "inactive_reason"))
 }
 
 func (c linkCase) testUncommittedCap() {

@@ -49,6 +49,9 @@ func (h linkEndpoints) updateLinkState(ctx context.Context, scope shard.Scope, s
 	if link.InactiveReason = h.explainLinkRefusal(stored, access.Role, versions.GetWriteVersion()); creator.IsDisabled {
 		link.InactiveReason = "its creator is disabled"
 	}
+	if link.InactiveReason == "" && link.UploadLimitBytes > 0 && access.IsArchived {
+		link.InactiveReason = "its namespace is archived"
+	}
 	target, err := h.shards.StatFile(ctx, scope, shard.Selector{FileID: link.FileID})
 	if code := api.GetCode(err); code == api.CodeNotFound || code == api.CodePurged {
 		link.InactiveReason = "its target is deleted"

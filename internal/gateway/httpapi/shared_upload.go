@@ -21,7 +21,7 @@ func init() {
 	registerLinkUpload(endpoint{pattern: "POST" + prefix + "/blocks", writesBlocks: true}, linkEndpoints.uploadLinkBlocks)
 	registerLinkUpload(endpoint{pattern: "POST" + prefix + "/pages"}, linkEndpoints.stageLinkPage)
 	registerLinkUpload(endpoint{pattern: "POST" + prefix + "/commits"}, linkEndpoints.commitLinkFile)
-	registerLinkUpload(endpoint{pattern: "PUT" + prefix + "/files/{path...}", parameters: []string{"sender"}, writesBlocks: true}, linkEndpoints.putLinkFile)
+	registerLinkUpload(endpoint{pattern: "PUT" + prefix + "/files/{path...}", parameters: []string{"sender", "file_set"}, writesBlocks: true}, linkEndpoints.putLinkFile)
 }
 
 func registerLinkUpload(route endpoint, upload func(linkEndpoints, context.Context, *call) error) {
@@ -60,10 +60,11 @@ func (c *call) recheckUploadLink(ctx context.Context) error {
 	return err
 }
 
-// newLinkOperation validates name and sender, and attributes the commit of call to its link.
-func (c *call) newLinkOperation(name, sender string) (api.Operation, error) {
-	c.scope.Device = api.LinkOrigin{LinkID: c.uploadLink.Id, Label: c.uploadLink.Label, Sender: sender}.FormatDevice()
-	return api.Operation{Op: api.OpPut, ParentID: api.FileID(c.uploadLink.FileId), Path: name}, cmp.Or(api.ValidateUploadName(name), api.ValidateLinkText("sender", sender))
+// newLinkOperation validates name, sender and fileSet, and attributes the commit of call to its link.
+func (c *call) newLinkOperation(name, sender, fileSet string) (api.Operation, error) {
+	c.scope.Device = api.LinkOrigin{LinkID: c.uploadLink.Id, FileSet: fileSet, Label: c.uploadLink.Label, Sender: sender}.FormatDevice()
+	return api.Operation{Op: api.OpPut, ParentID: api.FileID(c.uploadLink.FileId), Path: name},
+		cmp.Or(api.ValidateUploadName(name), api.ValidateLinkText("sender", sender), api.ValidateFileSetID(fileSet))
 }
 
 func (h linkEndpoints) describeUploadLink(ctx context.Context, call *call) error {
@@ -79,7 +80,7 @@ func (h linkEndpoints) checkLinkUpload(ctx context.Context, call *call) error {
 	if err := call.readJSON(&check); err != nil {
 		return err
 	}
-	if _, err := call.newLinkOperation(check.Name, check.Sender); err != nil {
+	if _, err := call.newLinkOperation(check.Name, check.Sender, check.FileSet); err != nil {
 		return err
 	}
 	if err := h.checkLinkFileSize(ctx, call, check.Size); err != nil {
@@ -121,7 +122,7 @@ func (h linkEndpoints) commitLinkFile(ctx context.Context, call *call) error {
 	if err := call.readJSON(&request); err != nil {
 		return err
 	}
-	operation, err := call.newLinkOperation(request.Name, request.Sender)
+	operation, err := call.newLinkOperation(request.Name, request.Sender, request.FileSet)
 	if err != nil {
 		return err
 	}
@@ -129,7 +130,7 @@ func (h linkEndpoints) commitLinkFile(ctx context.Context, call *call) error {
 }
 
 func (h linkEndpoints) putLinkFile(ctx context.Context, call *call) error {
-	operation, err := call.newLinkOperation(call.request.PathValue("path"), call.query.Get("sender"))
+	operation, err := call.newLinkOperation(call.request.PathValue("path"), call.query.Get("sender"), call.query.Get("file_set"))
 	if err != nil {
 		return err
 	}

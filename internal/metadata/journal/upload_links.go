@@ -155,13 +155,16 @@ func (t *transaction) selectUnusedName(directory *entry, name string) string {
 	return candidate
 }
 
-// isNameUnused also requires that name would form a group of companions only with files of the same link and sender.
-// A database would otherwise apply an outsider's log.
+// isNameUnused also requires that name would form a group of companions only with files of the command's file set.
+// A database would otherwise apply the log of another database, or of another version.
 func (t *transaction) isNameUnused(directory *entry, name string) bool {
+	origin, _ := api.ParseLinkOrigin(t.command.Device)
 	primaryName := companions.GetPrimaryName(api.FoldName(name)) // A device may ignore the case of a suffix.
 	for _, related := range append(companions.ListCompanionNames(primaryName), primaryName) {
-		if sibling := t.findChild(directory, related); sibling != nil && sibling.Device != t.command.Device {
-			return false
+		if sibling := t.findChild(directory, related); sibling != nil {
+			if siblingOrigin, _ := api.ParseLinkOrigin(sibling.Device); !origin.IsInSameFileSet(siblingOrigin) {
+				return false
+			}
 		}
 	}
 	return t.findChild(directory, name) == nil

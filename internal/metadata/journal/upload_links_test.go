@@ -1,8 +1,10 @@
 package journal_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,6 +66,27 @@ func TestUploadLinkAddsNoLogToADatabaseOfAMember(t *testing.T) {
 	}
 }
 
+func TestUploadLinkPairsOnlyFilesOfOneFileSet(t *testing.T) {
+	f := newFixture(t)
+	link, directoryID := f.createUploadLink()
+	for _, upload := range []struct{ name, fileSet, sender, expectedName string }{
+		{"a.db", "", "", "a.db"},
+		{"a.db-wal", "first", "", "a (2).db-wal"},
+		{"a.db-wal", "", "", "a (3).db-wal"},
+		{"a.db", "second", "", "a (4).db"},
+		{"a.db", "first", "Ana", "a (2).db"},
+		{"a.db-wal", "second", "", "a (4).db-wal"},
+	} {
+		link.Device = api.LinkOrigin{LinkID: "id", FileSet: upload.fileSet, Sender: upload.sender}.FormatDevice()
+		_, err := f.tryCommit(link, "", api.Operation{Op: api.OpPut, ParentID: directoryID, Path: upload.name})
+		require.NoError(t, err)
+		listing, err := f.client.ListChildren(f.ctx, f.owner, shard.Selector{FileID: directoryID}, shard.Pagination{Limit: 100})
+		require.NoError(t, err)
+		newest := slices.MaxFunc(listing.Files, func(a, b api.FileInfo) int { return cmp.Compare(a.FileID, b.FileID) })
+		require.Equal(t, "inbox/"+upload.expectedName, newest.Path, "%+v", upload)
+	}
+}
+
 func TestUploadLinkKeepsEveryFileOfAUsedName(t *testing.T) {
 	f := newFixture(t)
 	link, directoryID := f.createUploadLink()
@@ -71,7 +94,7 @@ func TestUploadLinkKeepsEveryFileOfAUsedName(t *testing.T) {
 	const fileCount = 600
 	random := rand.New(rand.NewPCG(1, 2))
 	for index := range fileCount {
-		link.Device = fmt.Sprint("sender ", random.IntN(2))
+		link.Device = api.LinkOrigin{LinkID: "id", FileSet: fmt.Sprint(random.IntN(2))}.FormatDevice()
 		_, err := f.tryCommit(link, fmt.Sprint(index), api.Operation{Op: api.OpPut, ParentID: directoryID, Path: names[random.IntN(len(names))]})
 		require.NoError(t, err)
 	}

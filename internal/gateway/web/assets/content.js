@@ -36,7 +36,7 @@ const createChangeError = () => new FileChangeError('The file has changed or can
 const readBytes = (blob) => blob.arrayBuffer().catch(() => Promise.reject(createChangeError()));
 
 /** @param {ArrayBuffer} digest */
-const formatHash = (digest) => Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, '0')).join('');
+export const formatHash = (digest) => Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, '0')).join('');
 
 /**
  * Splits blob into hashed blocks.

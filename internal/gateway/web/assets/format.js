@@ -17,7 +17,7 @@ export const formatCount = new Intl.NumberFormat().format;
 
 /** Returns the user who saved a revision, or the upload link through which it arrived. It mirrors api.ParseLinkOrigin. */
 export function describeAuthor({user, device}) {
-  const [, linkID, label, sender] = device?.match(/^link:([^:]*):([^:]*):(.*)$/s) ?? [];
+  const [, linkID, label, sender] = device?.match(/^link:([^:/]*)[^:]*:([^:]*):(.*)$/s) ?? [];
   if (!linkID) return user;
   return `${sender ? `“${sender}” through link` : 'Link'} “${decodeURIComponent(label) || linkID}” of ${user}`;
 }

@@ -1,5 +1,5 @@
 // @ts-check
-// The acknowledged batches of unfinished uploads, kept in IndexedDB so that an upload resumes after a reload.
+// The acknowledged batches of unfinished uploads, and the files that links have received, kept in IndexedDB so that an upload resumes after a reload.
 // A checkpoint is only a hint: its hashes are compared with the file, and the server verifies its tokens.
 // A storage error therefore only makes the upload send the batch again.
 
@@ -46,6 +46,15 @@ export const readCheckpoint = async (transfer, batchIndex) => (await accessStore
 
 /** @type {(transfer: Transfer, batchIndex: number, claims: BlockClaim[]) => Promise<unknown>} */
 export const writeCheckpoint = (transfer, batchIndex, claims) => accessStore((store) => store.put({claims, time: Date.now()}, createKey(transfer, batchIndex)));
+
+/** @type {(destinationKey: string, file: File) => IDBValidKey} */
+const createSentKey = (destinationKey, {name, size, lastModified}) => [destinationKey, 'sent', name, size, lastModified];
+
+/** @type {(destinationKey: string, file: File) => Promise<unknown>} */
+export const recordSentFile = (destinationKey, file) => accessStore((store) => store.put({time: Date.now()}, createSentKey(destinationKey, file)));
+
+/** @type {(destinationKey: string, file: File) => Promise<boolean>} It compares the name, the size and the modification time. */
+export const wasFileSent = async (destinationKey, file) => await accessStore((store) => store.count(createSentKey(destinationKey, file))) > 0;
 
 /** @param {Transfer} transfer */
 export const deleteCheckpoints = (transfer) => accessStore((store) => store.delete(IDBKeyRange.bound(createKey(transfer, 0), createKey(transfer, Infinity))));
