@@ -45,6 +45,7 @@ func TestLinkPasswordsAndUploads(t *testing.T) {
 		"the end of the right stops an upload":         linkCase.testEndedRight,
 		"a revocation stops a request in progress":     linkCase.testRevocationDuringBody,
 		"the SDK sends a file of several pages":        linkCase.testSDKUpload,
+		"the retry of a PUT returns its result":        linkCase.testPutRetry,
 		"parallel files cannot exceed the total limit": linkCase.testParallelLimit,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,16 +143,17 @@ func (c linkCase) testKinds() {
 
 func (c linkCase) testUsedNames() {
 	upload, linkID := c.createLink(object{"upload": true, "label": "Day 1: stills"})
+	fileSetByName := map[string]string{"brief.txt": "brief", "brief.txt-wal": "brief"}
 	for _, name := range []string{"new.txt", "BRIEF.txt", "brief.txt", "brief.txt-wal"} {
 		for range 2 {
-			c.visitor.send("PUT", upload+"/files/"+name+"?sender=Ana", "sent "+name, "Idempotency-Key", name).requireStatus(204)
+			c.visitor.send("PUT", upload+"/files/"+name+"?sender=Ana&file_set="+fileSetByName[name], "sent "+name, "Idempotency-Key", name).requireStatus(204)
 		}
 	}
 	c.owner.requireHeadSeq(c.prefix, 5)
 	c.requireFile("brief.txt", "secret brief")
 	c.requireFile("BRIEF (2).txt", "sent BRIEF.txt")
 	c.requireFile("brief (3).txt", "sent brief.txt")
-	c.requireFile("brief (2).txt-wal", "sent brief.txt-wal")
+	c.requireFile("brief (3).txt-wal", "sent brief.txt-wal")
 	file := c.owner.send("GET", c.prefix+"/stat?path=inbox/new.txt", nil).requireJSON(200)
 	origin, _ := api.ParseLinkOrigin(file["device"].(string))
 	require.Equal(c, api.LinkOrigin{LinkID: linkID, Label: "Day 1: stills", Sender: "Ana"}, origin)
@@ -196,6 +198,20 @@ func (c linkCase) testRefusals() {
 		c.visitor.send("PUT", upload+"/files/a?file_set=set-1", "ten bytes.", "Idempotency-Key", "key").requireStatus(204)
 	}
 	c.visitor.send("PUT", upload+"/files/b", "a").requireProblem(413, "too_large")
+}
+
+func (c linkCase) testPutRetry() {
+	upload, _ := c.createLink(object{"upload": true})
+	for index, size := range []int{1 << 19, 1<<20 + 1, linkBlockSize*block.PageLength + 1} {
+		name, content := fmt.Sprint(size), testcluster.GenerateContent(size, size)
+		for range 2 {
+			c.visitor.send("PUT", upload+"/files/"+name, content, "Idempotency-Key", name).requireStatus(204)
+		}
+		c.requireFile(name, string(content))
+		content[0]++
+		c.visitor.send("PUT", upload+"/files/"+name, content, "Idempotency-Key", name).requireProblem(422, "idempotency_key_reused")
+		c.owner.requireHeadSeq(c.prefix, 2+index)
+	}
 }
 
 func (c linkCase) testQuota() {

@@ -92,6 +92,10 @@ func (s *Service) replayPut(ctx context.Context, request Request, commit shard.C
 		operation.Blocks = append(operation.Blocks, api.BlockClaim{Ref: ref})
 	}
 	commit.Pins.IsIncomplete = true
+	if request.Scope.UploadLink != nil {
+		// The shard refuses a link's command that has an unproven block. IsIncomplete prevents a new commit.
+		commit.Pins.IsProven = func(block.Ref) bool { return true }
+	}
 	return s.shards.Commit(ctx, request.Scope, commit)
 }
 
