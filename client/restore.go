@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type RestoreChange struct {
 	Action RestoreAction `json:"action"`
 	Path   string        `json:"path"`
 	Kind   api.Kind      `json:"kind"`
+	// IsContentPurged reports that the change needs a purged version, which prevents the whole restore.
+	IsContentPurged bool `json:"content_purged,omitempty"`
 
 	// operations are committed together, because they have the same base revision.
 	operations []api.Operation
@@ -199,7 +202,7 @@ func (p *RestorePlan) compareEntries(past, current api.FileInfo, targetPath stri
 
 func (p *RestorePlan) addUndeletion(past api.FileInfo, targetPath string) error {
 	operations := []api.Operation{{Op: api.OpRestore, Path: targetPath, SourceRevision: p.pastSeq, ConflictOf: past.ConflictOf}}
-	change := RestoreChange{Action: RestoreUndelete, Path: targetPath, Kind: past.Kind, operations: operations, sourceID: past.FileID}
+	change := RestoreChange{Action: RestoreUndelete, Path: targetPath, Kind: past.Kind, IsContentPurged: past.IsContentPurged, operations: operations, sourceID: past.FileID}
 	// The path of an api.OpRestore selects both its source and its target.
 	if operation := &change.operations[0]; p.movedRoot.FileID != 0 {
 		operation.ParentID, operation.Path = p.movedRoot.FileID, strings.TrimPrefix(past.Path, p.movedRoot.Path+"/")
@@ -216,7 +219,7 @@ func (p *RestorePlan) addReversion(past, current api.FileInfo, targetPath string
 		if current.FileID != past.FileID {
 			operation.Op, operation.SourceFileID = api.OpCopy, past.FileID
 		}
-		change.operations = append(change.operations, operation)
+		change.operations, change.IsContentPurged = append(change.operations, operation), past.IsContentPurged
 	}
 	if pastName, name := path.Base(past.Path), path.Base(current.Path); pastName != name && api.FoldName(pastName) == api.FoldName(name) {
 		change.operations = append(change.operations, api.Operation{
@@ -232,11 +235,31 @@ func (p *RestorePlan) addReversion(past, current api.FileInfo, targetPath string
 // CheckLocks returns a problem with api.CodeLocked if the plan has Locks.
 func (p *RestorePlan) CheckLocks() error { return refuseLocks(p.Locks) }
 
-// Apply makes the changes by adding revisions. If the plan has Locks, it changes nothing. It skips an
+// CheckPurges returns a problem with api.CodePurged if a change needs a purged version.
+func (p *RestorePlan) CheckPurges() error {
+	for _, change := range p.Changes {
+		if err := change.checkPurge(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkPurge refuses the whole restore, because its other changes would mix two versions of a package,
+// replace the log of a current database, or delete a moved file that cannot return to its earlier path.
+func (c RestoreChange) checkPurge() error {
+	if !c.IsContentPurged {
+		return nil
+	}
+	return api.NewProblem(api.CodePurged,
+		"an administrator has purged the earlier version of %q; nothing was changed. Restore a later state, or only entries that have no purged version", c.Path)
+}
+
+// Apply makes the changes by adding revisions. If CheckLocks or CheckPurges fails, it changes nothing. It skips an
 // entry that was edited, locked or purged after the plan was made, completes the rest, and then returns
 // an error that names each skipped entry. After any failure, another restore makes the remaining changes.
 func (p *RestorePlan) Apply(ctx context.Context) (TreeResult, error) {
-	if err := p.CheckLocks(); err != nil {
+	if err := cmp.Or(p.CheckLocks(), p.CheckPurges()); err != nil {
 		return TreeResult{}, err
 	}
 	run := restoreRun{plan: p}

@@ -99,6 +99,11 @@ func (j *RestoreJob) streamChanges(ctx context.Context) (RestoreResult, error) {
 	if err := j.checkLocks(ctx); err != nil {
 		return RestoreResult{}, err
 	}
+	if j.explainEmptyPlan == nil { // The plan of an undeletion has no purged versions.
+		if err := j.listChanges(ctx, new(j.template), RestoreChange.checkPurge); err != nil {
+			return RestoreResult{}, err
+		}
+	}
 	plan, changeCounts := new(j.template), map[RestoreAction]int{}
 	batches := make(chan []RestoreChange, maxBufferedChangeCount/treeBatchLength)
 	var listedCount atomic.Int64

@@ -27,7 +27,7 @@ func init() {
 
 A restore adds revisions and erases none, so it can be undone by another restore.
 Entries created in a restored directory after that time are deleted.
-If another user has locked an affected file, nothing is changed.
+If another user has locked an affected file, or a needed version is purged, nothing is changed.
 If an undeletion leaves out an entry because another version exists, the exit status is 3.
 Repeat an interrupted command to complete it.`,
 		GroupID: groupFiles,
@@ -48,7 +48,7 @@ Repeat an interrupted command to complete it.`,
 			if err != nil {
 				return explainNotDeleted(err)
 			} else if isDryRun {
-				return errors.Join(printRestorePlan(plan, seq), plan.CheckLocks())
+				return errors.Join(printRestorePlan(plan, seq), plan.CheckLocks(), plan.CheckPurges())
 			}
 			result = plan.Summarize()
 			result.TreeResult, err = plan.Apply(ctx)
@@ -69,7 +69,7 @@ Repeat an interrupted command to complete it.`,
 		}
 		return err
 	})
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and the locks that prevent them, and change nothing")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes, with the locks and purges that prevent them, and change nothing")
 	command.Flags().Uint64Var(&revision, "revision", 0, "`seq` to return to")
 	command.Flags().StringVar(&timeText, "time", "", "`time` to return to: RFC 3339, local \"YYYY-MM-DD[ HH:MM[:SS]]\", or a duration ago such as 90m or 2d")
 	command.Flags().StringVar(&deviceID, "device", "", "undo only the changes of the device with this `ID`; entries that other devices changed stay")
@@ -126,7 +126,11 @@ func summarizeRestore(result client.RestoreResult) string {
 func printRestorePlan(plan *client.RestorePlan, seq api.Seq) error {
 	return printReport(plan, func(output io.Writer) {
 		for _, change := range plan.Changes {
-			writeRow(output, change.Action, change.Kind, change.Path)
+			if change.IsContentPurged {
+				writeRow(output, "purged", change.Kind, change.Path)
+			} else {
+				writeRow(output, change.Action, change.Kind, change.Path)
+			}
 		}
 		for _, lock := range plan.Locks {
 			writeRow(output, "locked", "by "+lock.User, lock.Path)

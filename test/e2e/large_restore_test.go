@@ -71,7 +71,7 @@ func (l *largeTree) listEntries(seq api.Seq) (entries []string) {
 }
 
 func TestLargeRestoresCommitWhileTheyList(t *testing.T) {
-	tree, ctx := newLargeTree(t, localcluster.Options{StorageNodeCount: 3}, largeTreeFileCount), t.Context()
+	tree, ctx := newLargeTree(t, localcluster.Options{StorageNodeCount: 3, Settings: map[string]string{"purge.enabled": "true"}}, largeTreeFileCount), t.Context()
 	bob := tree.CreateDevice("bob", "laptop")
 	require.NoError(t, tree.Admin.SetMember(ctx, tree.namespace, "bob", api.RoleEditor))
 	tree.writeText("job/cut", 0, "cut")
@@ -107,4 +107,20 @@ func TestLargeRestoresCommitWhileTheyList(t *testing.T) {
 	output = tree.RunCLI(tree.AdminToken, "restore", "films:job", "--revision", fmt.Sprint(tree.pastSeq))
 	require.Contains(t, output.Stdout, fmt.Sprintf("1 reverted, %d undeleted, 1 deleted", len(expected)-3), output.Stderr)
 	requireRestored()
+
+	// A purged version prevents every change, of a streamed restore and of a buffered one.
+	packageSeq := tree.writeText("edit.fcpbundle/index", 0, "first")
+	tree.writeText("edit.fcpbundle/index", packageSeq, "second")
+	tree.writeText("edit.fcpbundle/media", 0, "belongs to the second version")
+	tree.deleteEntry("job/frames")
+	lastSeq := tree.writeText("job/notes", tree.statPath("job/notes").Revision, "later")
+	require.NoError(t, tree.Admin.PurgeSuperseded(ctx, tree.namespace, client.SupersededPurge{}, func(api.FileInfo) {}))
+	for _, past := range []client.Location{past, {Namespace: tree.namespace, Path: "edit.fcpbundle", Seq: packageSeq}} {
+		_, err = tree.Admin.Restore(ctx, past)
+		require.Equal(t, api.CodePurged, api.GetCode(err))
+		require.True(t, slices.Equal(tree.listEntries(lastSeq), tree.listEntries(0)), "the restore of %q has changed the tree", past.Path)
+	}
+	output = tree.RunCLI(tree.AdminToken, "restore", "films:edit.fcpbundle", "--revision", fmt.Sprint(packageSeq), "--dry-run")
+	require.Equal(t, 1, output.ExitCode)
+	require.Regexp(t, `purged\s+file\s+edit.fcpbundle/index`, output.Stdout)
 }
