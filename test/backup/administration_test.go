@@ -1,12 +1,16 @@
 package backup_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func TestSupersededPurgeAndQuotaHoldThroughASplitAndARestore(t *testing.T) {
@@ -47,4 +51,38 @@ func TestSupersededPurgeAndQuotaHoldThroughASplitAndARestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "22", string(content), "the restore has lost the version that superseded it")
 	requireTotalBytes(2)
+}
+
+func TestSupersededPurgeIsRepeatedOnceAnEarlierBackupIsFinalized(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixtureWithOptions(t, localcluster.Options{ClusterVersion: 3, GatewayCount: 1, Settings: map[string]string{"purge.enabled": "true"}}), t.Context()
+	gateways, storageNodes := f.ListNodes(node.RoleGateway), f.ListNodes(node.RoleStorage)
+	require.NoError(t, f.writeRevision(1))
+	require.NoError(t, f.writeRevision(2))
+	f.requireExitCode(0, f.AdminToken, "cluster", "backup", f.backupPath)
+	_, err := f.Admin.FinalizeUpgrade(ctx)
+	require.NoError(t, err)
+	require.NoError(t, f.Admin.PurgeSuperseded(ctx, f.namespace, client.SupersededPurge{}, func(api.FileInfo) {}))
+	require.NoError(t, localcluster.ForEachNode(slices.Concat(gateways, storageNodes), (*localcluster.Node).Kill))
+	f.emptyMetadataNodes()
+	f.runRestore(0, f.backupPath)
+
+	// The finalization is not repeated while a node is down. The cluster serves meanwhile, and a restarted gateway remembers the purge.
+	requireCurrentContent := func() {
+		content, err := f.alice.ReadFile(ctx, f.namespace, "file", 0)
+		require.NoError(t, err)
+		require.Equal(t, generateRevision(2), content)
+	}
+	f.StartNodes(slices.Concat(gateways, storageNodes[1:])...)
+	requireCurrentContent()
+	require.NoError(t, gateways[0].Kill())
+	f.StartNodes(gateways...)
+	requireCurrentContent()
+
+	f.StartNodes(storageNodes[0])
+	testcluster.WaitUntil(t, "revision 1 is purged again", func() bool {
+		_, err := f.alice.ReadFile(ctx, f.namespace, "file", 1)
+		return api.GetCode(err) == api.CodePurged
+	})
+	requireCurrentContent()
 }

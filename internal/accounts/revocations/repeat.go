@@ -68,11 +68,15 @@ func (l *Log) repeatRevocations(ctx context.Context, current *clustermap.Map) {
 }
 
 // replayGrants revokes grants in all groups. It calls reportProgress when the control group has finished, and after each later shard.
+// A backup from before the finalization has a cluster version without purges of superseded versions. They are repeated once
+// the cluster has finalized itself, which needs every node, so the new history is served meanwhile.
 func (l *Log) replayGrants(ctx context.Context, grants []accounts.Grant, reportProgress func(pendingShards map[int]bool)) {
 	grantsByShard, pendingShards := map[int][]accounts.Grant{}, map[int]bool{}
-	var accountGrants []accounts.Grant
+	var accountGrants, deferredGrants []accounts.Grant
 	for _, grant := range grants {
-		if grant.Kind == accounts.GrantMembership || grant.Kind == accounts.GrantRole || grant.Kind.IsPurge() {
+		if grant.Kind == accounts.GrantVersions && !supportsSupersededPurges(l.control.Map()) {
+			deferredGrants = append(deferredGrants, grant)
+		} else if grant.Kind == accounts.GrantMembership || grant.Kind == accounts.GrantRole || grant.Kind.IsPurge() {
 			shardIndex := l.shards.GetRoutes().FindBase(l.shards.GetShard(api.NamespaceID(grant.Namespace))) // A split does not change it.
 			grantsByShard[shardIndex], pendingShards[shardIndex] = append(grantsByShard[shardIndex], grant), true
 		} else {
@@ -91,9 +95,22 @@ func (l *Log) replayGrants(ctx context.Context, grants []accounts.Grant, reportP
 			reportProgress(maps.Clone(pendingShards))
 		}
 		if len(pendingShards) == 0 {
+			break
+		}
+	}
+	if len(deferredGrants) == 0 {
+		return
+	}
+	for current, err := l.control.WaitForChange(ctx, 0); err == nil; current, err = l.control.WaitForChange(ctx, current.Version) {
+		if supportsSupersededPurges(current) {
+			l.revokeGrants(ctx, deferredGrants, l.repeatInShard)
 			return
 		}
 	}
+}
+
+func supportsSupersededPurges(current *clustermap.Map) bool {
+	return current.GetClusterVersion() >= api.AdministrationClusterVersion
 }
 
 // repeatInControlGroup returns once the account cache has the revocation of grants, or ctx has ended.

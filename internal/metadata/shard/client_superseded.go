@@ -51,7 +51,7 @@ func (c *Client) executeSupersededPurge(ctx context.Context, scope Scope, purge 
 // replaySupersededPurge is ReplayRevocation for Revocation.PurgedVersions. A version whose successor the new history lacks is kept.
 func (c *Client) replaySupersededPurge(ctx context.Context, namespace api.NamespaceID, revocation *Revocation) error {
 	if err := c.checkAdministrationVersion(supersededFeature); err != nil {
-		return api.NewProblem(api.CodeInvalidState, "%v", err)
+		return err
 	}
 	purge := &journalpb.PurgeSuperseded{Versions: journal.UnpackVersions(revocation.PurgedVersions), BeforeUnixNano: revocation.RevisionUnixNano}
 	for hasMore := len(purge.Versions) > 0; hasMore; {
