@@ -38,3 +38,12 @@ a version whose successor was lost in the restore is current again, and is kept,
 `TestUsageQuotasAndSupersededPurgesMatchModel` compares the plan with a naive model, and then asks the state machine to purge every revision, in random order. Only the planned ones may go.
 
 [usage-and-quotas](usage-and-quotas.md#measurements) has the times.
+
+## What an independent test changed
+
+| Find | Decision |
+|---|---|
+| `tessera restore` skipped each purged file and made its other changes. It mixed two versions of a package, and deleted the log of a current database | The restore is refused before its first change, as for a lock. Skipping whole documents would still delete a moved file whose earlier version cannot return. A restore of over 16,384 changes pays for one more listing |
+| The replay into a backup from before the finalization gave up a second before the cluster finalized itself | It waits for version 4. It does not delay serving, because the finalization needs every node |
+| Each command reads all open conflicts. A purge of 20,000 versions took 2.4 s with none, 5.0 s with 5,000 and 52 s with 50,000, where a save waited for 2.0 s (single runs on a busy machine) | A limit of 20,000. A reverse index of conflicts would remove it, but needs a migration |
+| After a purge and garbage collection, a backup that lacks the replacing save has a current version without blocks | Inherent, because those bytes were erased on request. Reads gave `block_lost`, `fsck` named the files, and devices kept their copies and uploaded them |

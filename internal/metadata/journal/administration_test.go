@@ -209,6 +209,30 @@ func TestReplayOfASupersededPurgeErasesOnlyTheSameSupersededVersions(t *testing.
 	require.Equal(t, [2]bool{true, false}, replay(lostSuccessor), "the new history superseded it after the cutoff")
 }
 
+func TestSupersededPurgeIsRefusedBeyondTheLimitOfOpenConflicts(t *testing.T) {
+	const limit, batchLength = 20_000, 1000
+	f, original := newFixture(t), api.Version{FileID: 2, Revision: 1}
+	f.mustCommit(newPut("original", 0, nil))
+	createCopies := func(firstIndex, count int) {
+		operations := make([]api.Operation, count)
+		for index := range operations {
+			operations[index] = newPut(fmt.Sprint("copy", firstIndex+index), 0, nil)
+			operations[index].ConflictOf = original.FileID
+		}
+		f.mustCommit(operations...)
+	}
+	for firstIndex := 0; firstIndex < limit; firstIndex += batchLength {
+		createCopies(firstIndex, batchLength)
+	}
+	require.Empty(t, f.purgeVersions(f.now, original))
+
+	createCopies(limit, 1)
+	_, err := f.client.PurgeSuperseded(f.ctx, f.getAdministrator(), []api.Version{original}, f.now)
+	f.requireProblem(err, api.CodeInvalidState)
+	_, err = f.client.ListSuperseded(f.ctx, f.getAdministrator(), shard.Selector{}, f.now, shard.Pagination{})
+	f.requireProblem(err, api.CodeInvalidState)
+}
+
 func FuzzUnpackVersions(f *testing.F) {
 	f.Add([]byte{4, 2, 1, 2, 2, 0x80, 1})
 	f.Fuzz(func(t *testing.T, packed []byte) {

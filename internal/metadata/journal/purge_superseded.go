@@ -23,6 +23,8 @@ const (
 	// A command starts no further revision once it has this many writes, and a plan once it has this many lookups.
 	maxSupersededWrites  = 4096
 	maxSupersededLookups = 1 << 15
+	// maxOpenConflictCount bounds the conflicts and marks that each command reads while the shard's saves wait.
+	maxOpenConflictCount = 20_000
 	// timeCheckModulus is a prime whose residues take two bytes as varints.
 	timeCheckModulus = 16381
 )
@@ -40,7 +42,16 @@ type supersessionRules struct {
 	markedSeqs []uint64
 }
 
-func (v *view) loadSupersessionRules(beforeUnixNano int64) *supersessionRules {
+func (v *view) loadSupersessionRules(beforeUnixNano int64) (*supersessionRules, *refusal) {
+	openCount := 0
+	for _, prefix := range [...][]byte{newKey(prefixConflict, v.namespace), newKey(prefixMark, v.namespace)} {
+		for range scanPrefix(v.state, prefix) {
+			if openCount++; openCount > maxOpenConflictCount {
+				return nil, newRefusal(api.CodeInvalidState,
+					"namespace %s has more than %d open conflicts and marks; resolve them before a purge of superseded versions", api.NamespaceID(v.namespace), maxOpenConflictCount)
+			}
+		}
+	}
 	rules := &supersessionRules{view: v, beforeUnixNano: beforeUnixNano, isInConflict: map[uint64]bool{}, isMarkedSave: map[[2]uint64]bool{}}
 	for key := range scanPrefix(v.state, newKey(prefixConflict, v.namespace)) {
 		_, fileID := cutLastInteger(key)
@@ -57,7 +68,7 @@ func (v *view) loadSupersessionRules(beforeUnixNano int64) *supersessionRules {
 		rules.isMarkedSave[[2]uint64{mark.FileId, mark.Revision}] = true
 	}
 	slices.Sort(rules.markedSeqs)
-	return rules
+	return rules, nil
 }
 
 // findPurgeableRevisions returns the unpurged revisions of the version that starts with first, oldest first, or nil if it must be kept.
@@ -113,7 +124,10 @@ func (v *view) listSuperseded(query *journalpb.Query, answer *journalpb.Answer) 
 			return nil
 		}
 	}
-	rules := v.loadSupersessionRules(query.TimeUnixNano)
+	rules, reason := v.loadSupersessionRules(query.TimeUnixNano)
+	if reason != nil {
+		return reason
+	}
 	lookupLimit := v.state.lookupCount + maxSupersededLookups
 	var file *entry
 	for key, first := range decodeRecords[node](v.state.Scan(lower, upper)) {
@@ -144,7 +158,10 @@ func (t *transaction) purgeSuperseded(purge *journalpb.PurgeSuperseded) *refusal
 	if !t.command.IsAdministrator {
 		return newAdministratorRequired(t.command.User)
 	}
-	rules := t.loadSupersessionRules(purge.BeforeUnixNano)
+	rules, reason := t.loadSupersessionRules(purge.BeforeUnixNano)
+	if reason != nil {
+		return reason
+	}
 	var purged []*journalpb.SupersededVersion
 	for _, version := range purge.Versions {
 		first := getRecord[node](t.state, newKey(prefixOldNode, t.namespace, version.FileId, version.Revision))
