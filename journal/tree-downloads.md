@@ -30,4 +30,4 @@ a slow reader receive small files that were purged, or moved out of the link, mi
 The archive instead reads the journal since its last check, and checks the unsent entries that it names.
 The cost of these rules is that deleting an unsent file in a shared directory aborts its archives.
 
-The timings are in [performance](../docs/operators/performance.md#downloading-a-tree).
+The timings are in [earlier figures](earlier-figures.md#downloading-a-tree).

@@ -1,0 +1,240 @@
+# Figures of earlier versions
+
+The [performance page](../docs/operators/performance.md) had collected figures of 0.1.0, 0.2.0 and a dozen development builds, and a reader could not tell which described the product.
+This entry keeps what left that page, with its methods and limits. "Current" and "a development build" mean builds between 247be6d and 94647ade.
+
+## Method
+
+- Figures are the **median (worst) of three runs**, unless stated. Unless stated, runs last under a minute and start on an empty cluster.
+- **0.2.0** marks runs on development builds of this version. They were not repeated on its final code.
+- **0.1.0** marks runs on the first release or shortly before. **They were not measured on the current code.** The baseline is c141a7b, the first commit that ran the workload.
+- Clusters use fsync, TLS, five voters and default settings, except `repair.out_delay=5s`. Every journal and delivery is checked, and most runs read back 2% of the revisions.
+- "One machine" is a VM with 32 AMD EPYC vCPUs and one virtio disk, which also runs the devices. Versions alternate, each with its own `tessera-bench`. The host withheld up to 1.5 cores in some runs. "Loaded" means that the VM also ran other work.
+- Its disk slows from 1,600 to 420 MiB/s after 13 GB of writes, which allows about 9,800 saves/s. **So its runs are short, and show no sustained rate.**
+- In the commands, `run` stands for `scripts/benchmark-workload`, after `go build -o bin/ ./cmd/...`.
+
+The journal has every run of 0.1.0, on [one machine](first-release-performance.md) and on [separate machines](first-release-scaling.md).
+
+## One machine
+
+Runs of `peak` last 5 to 13 s. The [journal](one-machine-comparison.md) has the commands and every run.
+
+| Saves/s | Version | Save p50, ms | Save p99, ms | Server CPU per save, ms |
+|---|---|--:|--:|--:|
+| 2,700 (`--scale 0.3`), no fault | 0.2.0 | 6 (7) | 14 (15) | 3.59 (3.67) |
+| | 0.1.0 | 18 (20) | 35 (37) | 2.05 (2.46) |
+| | Baseline | 10 (14) | 121 (709) | 6.50 (6.54) |
+| 9,000 | Current | 34 (35) | 58 (59) | 1.66 (1.71) |
+| | 0.2.0 | 35 (40) | 61 (73) | 1.54 (1.59) |
+| | 0.1.0 | 24 (72) | 47 (565) | 1.79 (1.89) |
+| | Baseline, no fault, best run | 311 | 11,141 | 2.54 |
+| 18,000 (`--rate-scale 2`) | 0.2.0 | 76 (88) | 369 (664) | 1.05 (1.07) |
+| | 0.1.0 | 59 (358) | 446 (3,916) | 1.12 (1.22) |
+
+- At 9,000 saves/s, gateways use 0.97 ms per save, metadata nodes 0.35 and storage nodes 0.22. **The target, half of 0.1.0's CPU time, is missed.**
+- **At 18,000 saves/s, only one run of three met the SLO.** No save failed. Servers and devices together use about 26 cores.
+  On a loaded machine, three later runs of 12 s met it, with a p99 of 158 (172) ms. Three without the fault had 178 (7,176) ms.
+- Nodes batch only under load. Against 0.1.0, a quiet cluster is faster and uses more CPU time, and a busy one is slower and uses less.
+
+### A burst of renders
+
+Six storage nodes with disks capped at 40 MiB/s receive 2.5 GB of renders beside 200 small saves per second. The data is in memory, and both versions are driven by the current `tessera-bench`.
+
+| Figure | Current | 0.2.0 |
+|---|--:|--:|
+| Save p50 | 67 (68) ms | 2,441 (2,458) ms |
+| Small saves' p99 | 131 (131) ms | 10 s, the timeout |
+| Failed requests | 0 (0) | 374 (408) |
+| Seconds outside the SLO, of 40 | 0 (0) | 34 (34) |
+
+```sh
+go build -tags faults -o bin/faults/ ./cmd/tessera
+TMPDIR=/dev/shm scripts/benchmark-workload render-storm --storage-nodes 6 --set block.size=4MiB --tessera bin/faults/tessera
+```
+
+### Overload and mass reconnection
+
+| Work | 0.2.0 | 0.1.0 | Target |
+|---|---|---|---|
+| 36,000 saves/s for 4 s: slowest delivery | 1.6 (1.6) s | 2.2 and 2.7 s | 5 s |
+| The same: acknowledged saves per second | 20,300 (18,700) | 19,900 and 21,200 | |
+| The same: save p99 after 5 s of normal load | 2.9 (4.3) s | 3.0 and 2.9 s | 250 ms; **missed** |
+| 60,000 devices reconnect: slowest delivery | 3.0 (3.3) s | 3.6 (7.8) s | 2 s; **missed** |
+| The same: save p99 of the devices that stay connected | 2.2 (2.6) s | 3.9 (7.3) s | 250 ms; **missed** |
+| One of six gateways is paused, at `--scale 0.2` on 8 cores: slowest save; slowest delivery | 1.8 (2.4) s; 2.6 (2.7) s | Not run | 2 s |
+
+- An overload waits on the devices, and a save fails if it waits too long: 48 (749) did in that burst. The two bursts of 0.1.0 ran on another VM.
+- Devices that reconnect together subscribe first. Their saves wait until the others have connected, for up to 4 s. The handshakes alone take 2.5 s of all 32 cores.
+- With cores of their own, 5,678 devices caught up in 1.0 (1.7) s from servers on 3 cores: `scripts/benchmark-overload 0-2 3-7 reconnect --scale 0.0625 --duration 17s --workers 3`.
+
+### Renames and a busy namespace
+
+On a loaded machine, for 6 s.
+
+| Work | 0.2.0 | 0.1.0 |
+|---|---|---|
+| `run rename --plaintext --metadata-nodes 3`: renames/s | 59,956 (59,838) | 60,046 (59,851) |
+| The same: save p99; CPU per rename, ms | 134 (143); 0.25 (0.25) | 99 (2,884); 0.24 (0.25) |
+| `run hot-folder`, 2,000 commits/s to 2,000 devices: visible p99, ms | 227 (245) | 219 (222) |
+| The same: save p99; CPU per save, ms | 29 (29); 2.36 (2.44) | 33 (36); 2.02 (2.03) |
+
+### Other workloads on 0.1.0
+
+| Work | Tessera | Baseline c141a7b | Peer |
+|---|---|---|---|
+| New 64 KiB files, for 6 s | 8,985 (8,943) per second; 1.00 ms of CPU each | 9,050 (8,948); 1.41 ms | Ceph 16.2.15: 6,586 (5,408); 1.44 ms |
+| Renames | 60,091 (60,037) per second; 0.25 ms of CPU each | 0.63 ms each, at 24,000 per second | etcd 3.4.16: 17,448 (16,926) |
+| One namespace with 50 writers and 2,000 devices | 2,000 commits/s; visible p99 219 (220) ms | The same rate; 204 (205) ms | etcd at 500/s: 223 (565) ms |
+
+- **The rate of 64 KiB files does not last.** Over 10 s or more, 0.1.0 fell to 5,500 to 6,800 per second with a p99 of 7 to 10 s, while Ceph kept 6,200 to 7,900.
+  One run of 0.2.0 fell to 1,900 to 3,000 after 2 s. The virtual disk is the suspected cause.
+- The last row gives no ratio to etcd: it met the rate that it was offered, and its limit was not measured. It also carried no file content and used no TLS.
+- That busy namespace raised other users' save p99 from 23 to 35 ms.
+
+```sh
+run block-write --plaintext --duration 6s;                  scripts/peers/run-ceph 1024 6
+run rename --plaintext --metadata-nodes 3 --duration 8s;    scripts/peers/run-etcd -writers 1000 -duration 8s
+run hot-folder --duration 10s;                              scripts/peers/run-etcd -writers 50 -watchers 2000 -rate 500 -duration 6s
+```
+
+## Failures
+
+[Slow nodes](../docs/operators/slow-nodes.md#measurements) has the figures of 0.2.0 for slow and partly reachable machines.
+
+| Fault, on one machine | Version | Command | Result |
+|---|---|---|---|
+| A gateway is paused behind nginx | 0.2.0 | `go test -v ./test/proxy -run Paused` | The save takes 1.2 to 1.6 s |
+| A storage node is paused, then killed | 0.1.0 | `run failover` | Slowest save 0.3 (0.5) s |
+| A metadata leader is paused, then killed | 0.1.0 | `run failover` | Slowest save 1.0 (1.1) s |
+
+An hour of the [chaos test](../docs/contributors/testing.md#the-chaos-test) on 0.2.0 injected 760 faults and read back 594,492 revisions, with no violation. It checked 7,472 revocations and 305 healthy states.
+The slowest delivery outside deliberate outages took 3.3 s, and 70 requests failed. It was 14 runs of 270 s on VMs with 4 or 8 cores: `tessera-bench chaos workloads/peak-300.json --rate-scale 0.5 --duration 270s --seed 300`, up to seed 313.
+
+### The loss of a site
+
+Three [sites](../docs/operators/sites.md) 10 ms apart share one machine. Each has a gateway, two metadata nodes and four storage nodes. The load is `site-loss --scale 0.5`, which is 4,500 saves/s and about 31,000 devices, on servers built with `-tags faults`.
+Each run lasts 25 s and has one of the workload's faults, from 3 s to 13 s. The target is no failed save and 5 s outside the SLO, the site's return included.
+
+| The site is | Failed requests | Seconds outside the SLO | Slowest delivery |
+|---|--:|--:|--:|
+| Killed | 0 | 3 (6) | 1.3 (1.5) s |
+| Paused | 0 | 5 (5) | 3.4 (3.5) s |
+| Cut off; one run of an earlier build | 0 | 3 | |
+
+Before the fault, the save p50 was 41 to 50 ms and the p99 59 to 76 ms. The host withheld half a core in the worst run. At higher rates this machine misses the target, as [the journal](sites.md#measurements) shows.
+
+### Repair
+
+Twelve storage nodes on one machine carried 4,500 saves/s. No save failed. [Capacity](../docs/operators/capacity.md#repair-time-and-probability-of-loss) estimates the hours that a full disk takes.
+
+| The lost node held | Version | Command | Three copies after `out`, s | Save p99 during the repair |
+|---|---|---|--:|--:|
+| 500,000 blocks of 2 KiB, on a loaded machine | 0.2.0 | `scripts/benchmark-repair workloads/repair-count.json --duration 30s` | 11.2 (11.9) | 45 (49) ms |
+| The same | 0.1.0 | The same | 7.5 (7.5) | 47 (54) ms |
+| 25,000 blocks of 64 KiB | 0.1.0 | `run repair-bytes --storage-nodes 12 --duration 27s` | 7.0 (7.5) | 2.02 (2.16) times the p99 before |
+| The same, with disks capped at 32 MiB/s | 0.1.0 | `repair-capped`, 38 s, built with `-tags faults` | 15.6 (19.8) | 1.55 (1.58) times |
+
+**0.2.0 repairs small blocks more slowly than 0.1.0** in these runs. The cause is unknown, and one later run took 7.6 s. With `repair.min_rate=128MiB` it takes 7.2 (7.3) s. Use such a floor only on fast disks.
+
+## Downloads and ranges
+
+A development build after 0.2.0, with the cluster and its clients on eight cores, 4 MiB blocks and the data in memory. **Each figure is one run on a quiet host.**
+In parentheses is the worst of two other runs, during which the host withheld 28 and 76 CPU seconds. MinIO ran as one process, without network replication.
+
+| Work | Tessera | MinIO |
+|---|--:|--:|
+| An uncached range of 64 KiB; of 1 MiB | 1.6 (4.2); 5.0 (17.5) ms | 2.2; 5.1 ms |
+| The same through a share link | 3.3 (6.4); 6.1 (16.1) ms | 2.2; 4.0 ms |
+| The same in a file of 256 GiB | 2.3 (4.7); 5.5 (19.0) ms | |
+| Eight clients get 3 GiB | 2.0 (5.0) s | |
+| CPU seconds per GiB in those clients, the gateway and the storage nodes | 2.35 (7.85), 1.57 (2.46), 1.10 (1.69) | |
+| Eight clients put 3 GiB | 5.1 (10.2) s | |
+
+A range of content that was saved before cluster version 4 reads its whole block. In one run on a loaded machine, 500 downloads of a 200 MB file read it from storage once.
+
+```sh
+taskset -c 0-7 scripts/measure-media --large-mib 768 --systems tessera,minio ranges
+taskset -c 0-7 scripts/measure-media --large-mib 256 deep-ranges
+taskset -c 0-7 scripts/measure-media concurrent
+scripts/measure-media fan-out
+```
+
+## Sync
+
+### Handing over a large file
+
+From one synced directory to another, with eight cores for the cluster and both clients, data in memory and 4 MiB blocks. Figures are the median of three runs, with the worst in parentheses.
+
+| Work | Seconds |
+|---|--:|
+| 1 GiB, with each client limited to 125 MB/s | 9.25 (9.26) |
+| 2 GiB without a limit, which keeps all eight cores busy | 5.06 (7.17) |
+| A render of 500 MB, written at 50 MB/s with those limits, from its close | 0.41 (0.59) |
+| A render of 4 GB, written at 250 MB/s without a limit, from its close | 0.83 (0.85) |
+
+After the close, the sender and then the receiver read the whole file once more. That adds 0.12 s per GB while it is in memory, and otherwise the time that each disk needs.
+If the application finally moves its index to the start, as with `+faststart`, the receiver also writes the file again.
+
+```sh
+taskset -c 0-7 scripts/measure-media --sync-option=--upload-limit=125MB --sync-option=--download-limit=125MB --large-mib 1024 sync-handover sync-render
+taskset -c 0-7 scripts/measure-media --render-mb 4000 --render-mb-per-s 250 sync-handover sync-render
+```
+
+### Large files and trees on 0.2.0
+
+One loaded machine, with 4 MiB blocks unless a row says otherwise. Figures are the median of three runs, with the worst in parentheses.
+
+| Work | Result |
+|---|--:|
+| A header edit shifts a 237 MiB clip | 4 to 5 MiB sent |
+| At 10 MB/s, 10 KiB and 20 MiB follow 360 MiB of frames | 0.11 (0.11) and 2.42 (2.43) s |
+| `cp` and `restore` of 20,000 directories | 0.45 (0.46) and 0.99 (1.03) s |
+| `mv` of 20,000 files between namespaces | 1.19 (1.22) s |
+| `conflicts` over 2,000 namespaces | 0.12 (0.13) s |
+| A file grows to 4 GiB in 40 appends | The sender reads 2.7 times its size, and the receiver writes 1.7 times |
+| A sync save of 100 KB at 40 ms | One round trip |
+| 1 GiB at 1 Gbit/s and 40 ms, where plain TCP reaches 911 Mbit/s | `put` 848 (847), `get` 864 (860), sync 838 (712) up and 855 (852) down |
+| Sync of one 2 GiB file, with 64 KiB blocks (commands in the next section) | 4.8 (5.0) s at low load, and 10.1 (11.7) s at high load |
+
+```sh
+scripts/benchmark-large-files shift overtake grow trees conflicts
+sudo unshare --net scripts/benchmark-large-files link save
+```
+
+### Downloading a tree
+
+A development build after 0.2.0, on one heavily loaded machine, with `tessera up --storage-nodes 3 --metadata-nodes 3 --gateways 1 --domains 3` and random files in the page cache.
+Small files have 0.5 to 16 KB. The last column is one run over ten copies of the small files. `curl` wrote each archive to memory.
+
+| Work | 20,000 small files | 4 files of 256 MiB | 200,000 small files |
+|---|--:|--:|--:|
+| `get -r` | 2.4 (3.3) s, 118 MB of memory | 1.2 (1.3) s, 50 MB | 25 s, 197 MB |
+| `get -r` again, which fetches no block | 0.33 (0.38) s | 0.58 (1.03) s | |
+| `ls -R` | 0.18 (0.31) s | | 2.1 s with `--json` |
+| `GET …/archive` | 0.72 (0.77) s | 2.2 (2.5) s | 7.7 s |
+
+### Beside Syncthing on 0.1.0
+
+Directory to directory on one machine, with `tessera up` and default settings. Syncthing 2.0.15 used its lowest delays, except in the first row.
+
+| Work | Tessera | Syncthing |
+|---|--:|--:|
+| One 1 KiB file, p99 of 100 | 130 (136) ms | 10 s (3 saves, default delays) |
+| 10,000 files of 16 KiB | 2.7 (2.9) s | 56.3 (58.2) s |
+| One 2 GiB file | 6.3 (6.5) s | 10.9 (11.1) s |
+| The same, in a later series | 5.0 to 5.5 s | 4.3 (9.8) s |
+
+```sh
+scripts/measure-media --systems tessera,syncthing sync-large sync-small
+```
+
+## Memory
+
+[Capacity](../docs/operators/capacity.md#measured-costs) has the costs per block and per revision.
+
+| Process | Version | Memory |
+|---|---|---|
+| All gateways, with the 60,000 devices of `peak` | 0.2.0 | 3.6 (3.7) GiB; 4.2 (4.2) GiB at 18,000 saves/s |
+| The five metadata nodes; the ten storage nodes, in `peak` | 0.2.0 | 2.8 (2.9) GiB; 644 (650) MiB |
+| An idle storage node (`run idle --storage-nodes 400`) | 0.1.0 | 40.6 (40.7) MiB, of which 25 are the shared executable |
+| A sync client with a million files (`scripts/measure-media sync-million`) | 0.1.0 | 408 to 441 MiB (one run) |
