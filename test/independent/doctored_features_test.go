@@ -75,7 +75,8 @@ func TestCheckerDetectsDoctoredFeatureRecords(t *testing.T) {
 		{"revision unavailable after a restore", "restore", func(r *record) { r.Restore.Reads = nil }},
 		{"former cursor accepted", "restore", func(r *record) { r.Restore.CursorCodes[0] = "" }},
 		{"revocation undone", "restore", func(r *record) { r.Restore.RevokedStatuses[0] = 200 }},
-		{"local file deleted after a restore", "restore", func(r *record) { r.Restore.Trees[0].After = nil }},
+		{"local file renamed after a restore", "restore", func(r *record) { r.Restore.Trees[0].After = map[string]string{"copy": "b"} }},
+		{"local file deleted after a restore", "P4", func(r *record) { r.Restore.Trees[0].After = nil }},
 		{"save not resubmitted", "restore", func(r *record) { r.Restore.Trees[0].Server["f"] = "a" }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

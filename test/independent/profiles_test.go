@@ -40,8 +40,8 @@ var profiles = []profile{
 	{"cache", []string{"-cache", "-media", "-duration", "90s", "-scenarios", "^(cache|pause|partition|power loss of a minority)"}, []string{"P2 cache", "access cache", "encryption cache"}},
 	{"announcements", []string{"-media", "-duration", "90s", "-scenarios", "^(pause|partition|power loss|empty disks|client)"}, []string{"announcements before the close"}},
 	{"splits", []string{"-split-faults", "-namespaces", "6", "-scenarios", "^split|^power loss of all"}, []string{"splits concurrent writes"}},
-	{"metadata-restore", []string{"-restore", metadataBackup, "-scenarios", "^(pause|partition|client crashes and pauses)$"}, []string{"restore metadata"}},
-	{"repository-restore", []string{"-restore", repositoryBackup, "-scenarios", "^(pause|partition|client crashes and pauses)$"}, []string{"restore repository"}},
+	{"metadata-restore", []string{"-restore", metadataBackup, "-duration", "50s", "-scenarios", "^(pause|partition|client crashes and pauses)$"}, []string{"restore metadata"}},
+	{"repository-restore", []string{"-restore", repositoryBackup, "-duration", "50s", "-scenarios", "^(pause|partition|client crashes and pauses)$"}, []string{"restore repository"}},
 }
 
 // summary holds the totals of one run.

@@ -219,11 +219,22 @@ func (c *checker) checkRestore() {
 	}
 	for _, tree := range r.Trees {
 		c.checkCounts["restore synced files"] += len(tree.Before)
-		if differences := treeModel(tree.Before).listDifferences(tree.After); len(differences) > 0 {
-			c.addViolation("restore", "%s changed: %v", tree.Root, differences)
+		hashes := slices.Collect(maps.Values(tree.After))
+		for name, hash := range tree.Before {
+			if !slices.Contains(hashes, hash) {
+				c.addViolation("P4", "after the restore, no file of %s has the content of %s", tree.Root, name)
+			}
 		}
-		if differences := treeModel(tree.Before).listDifferences(tree.Server); len(differences) > 0 {
-			c.addViolation("restore", "the server lacks files of %s: %v", tree.Root, differences)
+		if !maps.Equal(tree.Before, tree.After) {
+			c.addViolation("restore", "%s lacks %q, and has gained %q", tree.Root, listUnmatchedPaths(tree.Before, tree.After), listUnmatchedPaths(tree.After, tree.Before))
+		}
+		if paths := listUnmatchedPaths(tree.Before, tree.Server); len(paths) > 0 {
+			c.addViolation("restore", "the server lacks the files %q of %s", paths, tree.Root)
 		}
 	}
+}
+
+// listUnmatchedPaths returns the keys of hashes that otherHashes lacks, or maps to another hash.
+func listUnmatchedPaths(hashes, otherHashes map[string]string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(hashes)), func(name string) bool { return hashes[name] == otherHashes[name] })
 }

@@ -76,7 +76,7 @@ type Table interface {
 type Hints interface {
 	// ListSupersededVersions returns the versions before the current one, oldest first.
 	ListSupersededVersions(fileID api.FileID) []Version
-	// HasLeftLocation reports whether fileID was the last entry to be moved or deleted from name in the directory parentID.
+	// HasLeftLocation reports whether fileID has ever been moved or deleted from name in the directory parentID.
 	HasLeftLocation(fileID, parentID api.FileID, name string) bool
 	// IsDeletedMember reports whether a save of its package or group has deleted the remote entry of node.
 	IsDeletedMember(node *tree.Node) bool

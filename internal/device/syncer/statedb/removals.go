@@ -25,8 +25,13 @@ type Vacancy struct {
 	DataID block.Hash
 }
 
-// RecordVacancy stores the vacancy of name in the directory parentID.
+// RecordVacancy stores the vacancy of name in the directory parentID. Of an earlier one it keeps only the file ID.
 func (d *Database) RecordVacancy(parentID api.FileID, name string, vacancy Vacancy) error {
+	if earlier, isFound := d.FindVacancy(parentID, name); isFound && earlier.FileID != vacancy.FileID {
+		if err := d.store.Set(encodeEarlierVacancyKey(earlier.FileID, parentID, name), []byte{1}, pebble.NoSync); err != nil {
+			return err
+		}
+	}
 	record, _ := binary.Append(nil, binary.BigEndian, vacancy) // Its size is fixed.
 	return d.store.Set(encodeVacancyKey(parentID, name), record, pebble.NoSync)
 }
@@ -38,10 +43,18 @@ func (d *Database) FindVacancy(parentID api.FileID, name string) (vacancy Vacanc
 	return vacancy, err == nil
 }
 
-// HasLeftLocation reports whether fileID was the last entry to leave name in the directory parentID.
+// HasLeftLocation reports whether fileID has ever left name in the directory parentID.
 func (d *Database) HasLeftLocation(fileID, parentID api.FileID, name string) bool {
-	vacancy, isFound := d.FindVacancy(parentID, name)
-	return isFound && vacancy.FileID == fileID
+	if vacancy, isFound := d.FindVacancy(parentID, name); !isFound || vacancy.FileID == fileID {
+		return isFound
+	}
+	record, _ := d.readValue(encodeEarlierVacancyKey(fileID, parentID, name))
+	return len(record) > 0
+}
+
+// encodeEarlierVacancyKey differs from each result of encodeVacancyKey, because a name has no slash.
+func encodeEarlierVacancyKey(fileID, parentID api.FileID, name string) []byte {
+	return encodeVacancyKey(parentID, fmt.Sprintf("%s/%d", name, fileID))
 }
 
 func encodeVacancyKey(parentID api.FileID, name string) []byte {
