@@ -16,11 +16,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 var (
-	runsProfiles = flag.Bool("profiles", false, "run TestProfiles")
-	summaryPath  = flag.String("summary", "", "file to which the totals of the check are written as JSON")
+	runsProfiles    = flag.Bool("profiles", false, "run TestProfiles")
+	profileJobCount = flag.Int("profile-jobs", 4, "number of profiles that run at once")
+	summaryPath     = flag.String("summary", "", "file to which the totals of the check are written as JSON")
 )
 
 // profile is one run of TestPromisesHoldUnderFaults.
@@ -63,13 +65,18 @@ func TestProfiles(t *testing.T) {
 	logDirectory, err := os.MkdirTemp("", "tessera-profiles-")
 	require.NoError(t, err)
 	summaries := make([]summary, len(profiles))
-	t.Cleanup(func() { printSummaries(summaries, logDirectory) })
+	var runs errgroup.Group // Subtests that call t.Parallel would start in any order.
+	runs.SetLimit(*profileJobCount)
 	for index, selected := range profiles {
-		t.Run(selected.name, func(t *testing.T) {
-			t.Parallel()
-			runProfile(t, selected, filepath.Join(logDirectory, selected.name), &summaries[index])
+		runs.Go(func() error {
+			t.Run(selected.name, func(t *testing.T) {
+				runProfile(t, selected, filepath.Join(logDirectory, selected.name), &summaries[index])
+			})
+			return nil
 		})
 	}
+	require.NoError(t, runs.Wait())
+	printSummaries(summaries, logDirectory)
 }
 
 func runProfile(t *testing.T, selected profile, pathPrefix string, result *summary) {
