@@ -6,7 +6,7 @@
 
 **Cause.** Both paths are one file on the server. The destination has the same bytes as before, so it commits nothing, and the source commits a deletion.
 
-**Fix.** The scanner flags a synced entry that an application has replaced or written, until its synced content changes. The search for destinations asks the engine of the other copy for that flag, by file ID, and reads the stored state of a stopped one.
+**Fix.** The scanner flags a synced entry that an application has replaced or written ([T360](T360-move-to-a-lagging-copy-of-a-namespace.md) says for how long). The search for destinations asks the engine of the other copy for that flag, by file ID, and reads the stored state of a stopped one.
 If it is set, the source cancels its deletion and downloads the file again. Nothing is committed, so the file keeps its ID, locks and links.
 The search asks only about entries with the deleted name whose inode is the deleted one, or whose ctime is later than the source's last full scan. Other deletions do not depend on the other client. One overwrite cancels one deletion.
 

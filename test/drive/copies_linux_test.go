@@ -92,3 +92,32 @@ func testMovesBetweenCopies(t *testing.T, ana, ben *device) {
 	require.NoError(t, err)
 	require.Equal(t, "to-stopped", string(content))
 }
+
+// testMovesToLaggingCopy moves files to a copy that has not received them (T360), and to one that restarts before the source asks it (T361).
+func testMovesToLaggingCopy(t *testing.T, ana, ben *device) {
+	ana.startDrive()
+	synced := ana.startSyncedCopy("synced")
+	ana.runShell(`printf 1 > edited; printf 1 > restarted; printf 1 > deleted`)
+	ana.waitUntilSynced()
+	synced.waitUntilSynced()
+
+	synced.stop()
+	ana.runShell(`printf 22 > created; printf 22 > unreceived`)
+	ana.waitUntilSynced()
+	ana.runShell(`mv created ~/synced; mkdir ~/synced/other; printf 33 > ~/synced/other/unreceived; rm unreceived`)
+	ana.waitUntilSynced()
+	files := map[string]string{"edited": "1", "created": "22", "restarted": "1", "deleted": "1"}
+	require.Equal(t, files, ben.readRemoteFiles())
+
+	// The destination finds the server's version of "edited" and "adopted" on its disk while the source is stopped.
+	source := ana.startSyncedCopy("source")
+	ana.runShell(`cd ~/source; printf 333 > edited; printf 333 > adopted`)
+	source.waitUntilSynced()
+	source.stop()
+	ana.runShell(`cd ~/source; mv edited adopted restarted ~/synced; rm deleted`)
+	ana.startSyncedCopy("synced").stop()
+	ana.startSyncedCopy("synced")
+	ana.startSyncedCopy("source")
+	files = map[string]string{"edited": "333", "adopted": "333", "created": "22", "restarted": "1", "other/unreceived": "33"}
+	require.Equal(t, files, ben.readRemoteFiles())
+}

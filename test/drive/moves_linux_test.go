@@ -19,6 +19,7 @@ var moveScenarios = map[string]scenario{
 	"MoveToIgnoringNamespace": testMoveToIgnoringNamespace,
 	"MovesWithSyncProcess":    testMovesWithSyncProcess,
 	"MovesBetweenCopies":      testMovesBetweenCopies,
+	"MovesToLaggingCopy":      testMovesToLaggingCopy,
 }
 
 // waitForHeldMove fails if the client of directory commits the deletion of name.

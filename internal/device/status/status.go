@@ -64,6 +64,16 @@ type Notice struct {
 	Message string    `json:"message"`
 }
 
+// OverwriteState says whether an application has written the local entry of a file on the server.
+type OverwriteState string
+
+// The values of OverwriteState. NotReceived means that no local entry is known to correspond to the file.
+const (
+	Overwritten    OverwriteState = "overwritten"
+	NotOverwritten OverwriteState = "not_overwritten"
+	NotReceived    OverwriteState = "not_received"
+)
+
 // Report is the status of a synced directory.
 type Report struct {
 	Directory string          `json:"directory"`
@@ -78,7 +88,7 @@ type Report struct {
 	// A request that repeats the number gets the result of that comparison.
 	VerificationNumber uint64 `json:"verification_number,omitempty"`
 	// Overwrites is set only in the reply to ipc.FindOverwrites.
-	Overwrites map[api.FileID]bool `json:"overwrites,omitempty"`
+	Overwrites map[api.FileID]OverwriteState `json:"overwrites,omitempty"`
 
 	EntryCount        int `json:"entry_count"`
 	PendingCount      int `json:"pending_count"`

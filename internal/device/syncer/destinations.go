@@ -96,7 +96,7 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 		departuresByName[departure.Name] = append(departuresByName[departure.Name], departure)
 	}
 	for rootPath, other := range others {
-		candidates := map[api.FileID]overwriteCandidate{}
+		candidates := map[api.FileID][]overwriteCandidate{}
 		// A directory that syncs the same entries has a copy of each.
 		isReplica := other.Namespace == source.Namespace && (other.RootID == source.RootID || other.RootID == 0 || source.RootID == 0)
 		other.walkTree(".", 0, func(entryPath string, info localfs.Info, ancestorChangeTime int64) {
@@ -108,7 +108,7 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 			}
 			for _, departure := range departuresByName[info.Name] {
 				if other.Namespace == source.Namespace && departure.MayHaveOverwritten(info, ancestorChangeTime) {
-					candidates[departure.FileID] = overwriteCandidate{departure, filepath.Join(rootPath, entryPath)}
+					candidates[departure.FileID] = append(candidates[departure.FileID], overwriteCandidate{departure, entryPath, info})
 				}
 			}
 		})
@@ -196,7 +196,7 @@ func (d *otherDirectory) isPending(entryPath string, info localfs.Info) bool {
 // isCommitted reports whether the entry has reached the server. The directory's own status decides if this user cannot read its
 // namespace. With isFirstCheck it also decides for a stopped client, which may hold an old copy that the server has since moved or deleted.
 func (d *otherDirectory) isCommitted(ctx context.Context, entryPath string, info localfs.Info, isFirstCheck bool) bool {
-	if file, isFound := d.listRemoteDirectory(ctx, path.Dir(entryPath))[api.FoldName(path.Base(entryPath))]; isFound {
+	if file, isFound := d.findRemoteEntry(ctx, entryPath); isFound {
 		stamp := scanner.Stamp{Size: file.Size, ModifiedTime: localfs.ConvertTime(file.ModifiedTime)}
 		hasSameKind := (file.Kind == api.KindDirectory) == (info.Kind == localfs.KindDirectory)
 		if file.ModifiedTime.IsZero() { // As after an upload in a browser. Each device has then chosen an mtime.
@@ -208,6 +208,11 @@ func (d *otherDirectory) isCommitted(ctx context.Context, entryPath string, info
 	}
 	needsStatus := api.GetCode(d.listingError) == api.CodeNamespaceNotFound || isFirstCheck && !d.isRunning()
 	return needsStatus && !d.isIgnored(entryPath, info) && d.isSynced()
+}
+
+func (d *otherDirectory) findRemoteEntry(ctx context.Context, entryPath string) (file api.FileState, isFound bool) {
+	file, isFound = d.listRemoteDirectory(ctx, path.Dir(entryPath))[api.FoldName(path.Base(entryPath))]
+	return file, isFound
 }
 
 // listingTimeout bounds the time for which an unavailable namespace delays the deletions of another.
@@ -227,7 +232,7 @@ func (d *otherDirectory) listRemoteDirectory(ctx context.Context, directoryPath 
 	query := client.Query{Path: strings.TrimPrefix(path.Join("/", rootPath, directoryPath), "/"), Limit: api.MaxListLimit}
 	for file, err := range d.sdk.List(ctx, d.Namespace, client.Children, query) {
 		if err == nil {
-			files[api.FoldName(path.Base(file.Path))] = api.FileState{Kind: file.Kind, Size: file.Size, Attributes: file.Attributes}
+			files[api.FoldName(path.Base(file.Path))] = api.FileState{FileID: file.FileID, Kind: file.Kind, Size: file.Size, Attributes: file.Attributes}
 		} else if api.GetCode(err) != api.CodeNotFound {
 			d.listingError = err
 		}

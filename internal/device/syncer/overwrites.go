@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
@@ -23,29 +25,39 @@ const maxFileIDsPerRequest = 32768
 
 var errNoReply = errors.New("the client is busy or paused, and has not answered")
 
-// overwriteCandidate is an entry of another copy of the namespace, at the absolute path, that a move of departure may have written.
+// overwriteCandidate is an entry of another copy of the namespace, at entryPath, that a move of departure may have written.
 type overwriteCandidate struct {
 	departure scanner.Departure
-	path      string
+	entryPath string
+	info      localfs.Info
 }
 
 // addOverwrites adds to destinations the candidates that an application has written. If the engine of rootPath does not answer, all are held.
-func (d *otherDirectory) addOverwrites(ctx context.Context, rootPath string, candidates map[api.FileID]overwriteCandidate, destinations map[uint64]holds.Destination) {
+func (d *otherDirectory) addOverwrites(ctx context.Context, rootPath string, candidates map[api.FileID][]overwriteCandidate, destinations map[uint64]holds.Destination) {
 	for fileIDs := range slices.Chunk(slices.Collect(maps.Keys(candidates)), maxFileIDsPerRequest) {
-		isOverwritten, err := requestOverwrites(ctx, rootPath, fileIDs)
+		states, err := requestOverwrites(ctx, rootPath, fileIDs)
 		for _, fileID := range fileIDs {
-			candidate := candidates[fileID]
-			if identity := candidate.departure.Identity; isOverwritten[fileID] {
-				destinations[identity] = holds.Destination{Path: candidate.path, IsSameEntry: true}
-			} else if err != nil && destinations[identity].Path == "" {
-				destinations[identity] = holds.Destination{Path: candidate.path, IsPending: d.isRunning()}
+			for _, candidate := range candidates[fileID] {
+				isOverwritten, isUnknown := states[fileID] == status.Overwritten, err != nil
+				if states[fileID] == status.NotReceived && candidate.info.Placeholder == nil {
+					// The engine has not installed the file, so an application has written whatever is at its path.
+					file, _ := d.findRemoteEntry(ctx, candidate.entryPath)
+					isOverwritten = file.FileID == fileID && (candidate.info.Kind != localfs.KindFile || file.Size == candidate.info.Size)
+					isUnknown = d.listingError != nil
+				}
+				identity, path := candidate.departure.Identity, filepath.Join(rootPath, candidate.entryPath)
+				if isOverwritten {
+					destinations[identity] = holds.Destination{Path: path, IsSameEntry: true}
+				} else if isUnknown && destinations[identity].Path == "" {
+					destinations[identity] = holds.Destination{Path: path, IsPending: d.isRunning()}
+				}
 			}
 		}
 	}
 }
 
 // requestOverwrites returns engine.Engine.FindOverwrites of the running client of directory, or else of its stored state.
-func requestOverwrites(ctx context.Context, directory string, fileIDs []api.FileID) (map[api.FileID]bool, error) {
+func requestOverwrites(ctx context.Context, directory string, fileIDs []api.FileID) (map[api.FileID]status.OverwriteState, error) {
 	encoded, err := json.Marshal(fileIDs)
 	if err != nil {
 		return nil, err

@@ -22,8 +22,8 @@ func (e *Engine) BuildOfflineReport() (status.Report, error) {
 	return e.BuildReport(), err
 }
 
-// FindOverwrites scans the entries with fileIDs, and returns tree.Overwritten of each. It is also for an engine with Config.IsReadOnly.
-func (e *Engine) FindOverwrites(fileIDs []api.FileID) (isOverwritten map[api.FileID]bool, err error) {
+// FindOverwrites scans the entries with fileIDs, and returns the state of each. It is also for an engine with Config.IsReadOnly.
+func (e *Engine) FindOverwrites(fileIDs []api.FileID) (map[api.FileID]status.OverwriteState, error) {
 	scan := e.local.UpdateLocalTree
 	if e.config.IsReadOnly {
 		e.restoration.ScheduleCheck(false)
@@ -37,12 +37,18 @@ func (e *Engine) FindOverwrites(fileIDs []api.FileID) (isOverwritten map[api.Fil
 	if err := scan(); err != nil {
 		return nil, err
 	}
-	isOverwritten = map[api.FileID]bool{}
+	states := map[api.FileID]status.OverwriteState{}
 	for _, fileID := range fileIDs {
-		node := e.trees.FindByFileID(fileID)
-		isOverwritten[fileID] = node != nil && node.Local != nil && node.HasFlag(tree.Overwritten)
+		switch node := e.trees.FindByFileID(fileID); {
+		case node == nil || node.Synced == nil:
+			states[fileID] = status.NotReceived
+		case node.Local != nil && node.HasFlag(tree.Overwritten):
+			states[fileID] = status.Overwritten
+		default:
+			states[fileID] = status.NotOverwritten
+		}
 	}
-	return isOverwritten, nil
+	return states, nil
 }
 
 // BuildReport returns the current status. Its cost is linear in the number of entries.

@@ -194,7 +194,7 @@ func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 
 // flagOverwrite sets tree.Overwritten on node, which is about to get info, unless a move, a new mode or the engine explains its new fingerprint.
 func (s *Scanner) flagOverwrite(node *tree.Node, info localfs.Info) {
-	if node.Synced != nil && node.Fingerprint != info.Fingerprint() && info.Placeholder == nil && !node.HasFlag(tree.PresumedUnwritten) {
+	if node.Fingerprint != info.Fingerprint() && info.Placeholder == nil && !node.HasFlag(tree.PresumedUnwritten) {
 		node.SetFlag(tree.Overwritten, true)
 	}
 }

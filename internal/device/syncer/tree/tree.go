@@ -161,9 +161,6 @@ func (t *Tree) SetEntries(node *Node, local, synced, remote *Entry) {
 	} else if local.Equal(synced) {
 		local = synced
 	}
-	if synced == nil || node.Synced == nil || synced.Content != node.Synced.Content {
-		node.SetFlag(Overwritten, false)
-	}
 	updateChildIndexes(node, local, remote)
 	t.pathMutex.Lock()
 	node.Local, node.Synced, node.Remote = local, synced, remote
@@ -175,7 +172,7 @@ func (t *Tree) SetEntries(node *Node, local, synced, remote *Entry) {
 // target at location. target must have the same kind and no local children.
 func (t *Tree) TransferLocal(source, target *Node, location Location) {
 	target.Fingerprint, source.Fingerprint = source.Fingerprint, localfs.Fingerprint{}
-	const localFlags = MountPoint | Placeholder | Unrecorded
+	const localFlags = MountPoint | Placeholder | Unrecorded | Overwritten
 	target.Flags = target.Flags&^localFlags | source.Flags&(localFlags|Pinned)
 	source.SetFlag(Unrecorded, false)
 	target.Verification, target.Device, target.StubKey = source.Verification, source.Device, source.StubKey
