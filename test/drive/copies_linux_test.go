@@ -47,14 +47,14 @@ func (c syncedCopy) waitUntilSynced() {
 // testMovesBetweenCopies moves files to their own paths in another copy of the namespace (T246).
 func testMovesBetweenCopies(t *testing.T, ana, ben *device) {
 	files := map[string]string{}
-	for _, name := range strings.Fields("renamed to-drive from-drive in-place to-stopped downloaded") {
+	for _, name := range strings.Fields("renamed to-drive from-drive in-place to-stopped new-mtime") {
 		files[name] = name
 		ben.saveRemoteFile(name, name)
 	}
 	ana.startDrive()
 	first, second := ana.startSyncedCopy("first"), ana.startSyncedCopy("second")
 	// Files that were saved through the API have another mtime in each copy, so a move would commit that.
-	ana.runShell(`cd ~/first; touch -d 2020-01-01 *; printf authored > authored; printf moved > unmoved; mkdir empty`)
+	ana.runShell(`cd ~/first; touch -d 2020-01-01 *; printf authored > authored; printf downloaded > downloaded; printf moved > unmoved; mkdir empty`)
 	waitForAll := func() {
 		for range 2 { // The second round receives the commits of the first.
 			first.waitUntilSynced()
@@ -64,7 +64,7 @@ func testMovesBetweenCopies(t *testing.T, ana, ben *device) {
 	}
 	waitForAll()
 	ana.runShell(`cd ~/first; mv unmoved moved`)
-	files["authored"], files["moved"] = "authored", "moved"
+	files["authored"], files["downloaded"], files["moved"] = "authored", "downloaded", "moved"
 	waitForAll()
 
 	seq := ana.getSeq()
@@ -73,6 +73,15 @@ func testMovesBetweenCopies(t *testing.T, ana, ben *device) {
 	require.Equal(t, files, ben.readRemoteFiles())
 	require.Equal(t, seq, ana.getSeq(), "no move commits anything")
 	require.FileExists(t, filepath.Join(first.path, "renamed"))
+
+	// The destination commits only the mtime (T362).
+	ana.runShell(`cp ~/first/new-mtime .`)
+	first.stop()
+	ana.runShell(`rm ~/first/new-mtime`)
+	ana.waitUntilSynced()
+	first = ana.startSyncedCopy("first")
+	waitForAll()
+	require.Equal(t, files, ben.readRemoteFiles())
 
 	// Each of these has a recent ctime in the other copies. The overwrite of "to-drive" cancels only one deletion.
 	ana.runShell(`rm ~/second/authored ~/second/moved ~/first/to-drive downloaded`)

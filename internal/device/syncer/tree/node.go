@@ -107,7 +107,7 @@ const (
 	Unrecorded
 	// Installing marks a directory that was listed on demand, until its children are on disk.
 	Installing
-	// Overwritten marks an entry that an application has created, replaced or written, even with the server's bytes, since this device last committed or installed its content.
+	// Overwritten marks an entry that an application has created, replaced or written, even with the server's bytes, since this device last committed new bytes or installed a version.
 	Overwritten
 )
 

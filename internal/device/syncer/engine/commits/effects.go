@@ -50,7 +50,7 @@ func (c *Queue) applyEffect(operation api.Operation, effect statedb.Effect, resu
 	}
 	node.SetFlag(tree.UnsentConflict, needsOwnLink)
 	node.SetFlag(tree.OverwrittenByMove, false)
-	if effect.Synced == nil || node.Synced == nil || effect.Synced.Content != node.Synced.Content {
+	if effect.Synced == nil || node.Synced == nil || !effect.Synced.HasSameData(node.Synced.Content) {
 		node.SetFlag(tree.Overwritten, false)
 	}
 	node.SetFlag(tree.AuthoredHere, operation.Op == api.OpPut || node.HasFlag(tree.AuthoredHere))
