@@ -12,15 +12,19 @@ const TOTAL_LABELS = [
 ];
 /** @type {State[]} */
 const FINISHED_STATES = ['unknown', 'conflict', 'skipped', 'canceled', 'identical', 'saved'];
+// A group holds its rows in chunks, and the style sheet skips the layout and painting of a chunk that is out of view.
+const ROWS_PER_CHUNK = 50;
 
 const panel = /** @type {HTMLElement} */ (document.getElementById('uploads'));
 const groups = /** @type {Record<State, HTMLElement>} */ (Object.fromEntries(TOTAL_LABELS.map(([state]) => [state, createElement('div')])));
+const listRows = (/** @type {State} */ state) => [...groups[state].children].flatMap((chunk) => [...chunk.children]);
+const countRows = (/** @type {State} */ state) => [...groups[state].children].reduce((rowCount, chunk) => rowCount + chunk.childElementCount, 0);
 const totals = createElement('p', {role: 'status'});
 const retryAllButton = createButton('Retry all', () => {
-  for (const row of [...groups.failed.children]) row.dispatchEvent(new Event('retry'));
+  for (const row of listRows('failed')) row.dispatchEvent(new Event('retry'));
 }, 'primary');
 const cancelAllButton = createButton('Cancel all', () => {
-  for (const row of [...groups.waiting.children, ...groups.running.children]) row.dispatchEvent(new Event('cancel'));
+  for (const row of [...listRows('waiting'), ...listRows('running')]) row.dispatchEvent(new Event('cancel'));
 }, '', {'aria-label': 'Stop uploading: cancel all'});
 const clearButton = createButton('Clear finished', () => {
   for (const state of FINISHED_STATES) groups[state].replaceChildren();
@@ -35,7 +39,7 @@ panel.append(
 new ResizeObserver(() => document.body.style.setProperty('--upload-panel-height', `${panel.offsetHeight}px`)).observe(panel);
 
 function updateTotals() {
-  const counts = TOTAL_LABELS.map(([state, label]) => ({count: groups[state].childElementCount, label})).filter(({count}) => count > 0);
+  const counts = TOTAL_LABELS.map(([state, label]) => ({count: countRows(state), label})).filter(({count}) => count > 0);
   isUpdateScheduled = false;
   totals.textContent = counts.map(({count, label}) => `${count} ${label}`).join(' · ');
   retryAllButton.hidden = !groups.failed.firstChild;
@@ -49,7 +53,10 @@ function updateTotals() {
  * @param {State} state
  */
 export function displayRow(row, state) {
-  groups[state].append(row);
+  const previousChunk = row.parentElement;
+  const lastChunk = groups[state].lastElementChild;
+  (lastChunk && lastChunk.childElementCount < ROWS_PER_CHUNK ? lastChunk : groups[state].appendChild(createElement('div.chunk'))).append(row);
+  if (previousChunk && !previousChunk.firstChild) previousChunk.remove();
   if (!isUpdateScheduled) setTimeout(updateTotals); // Counting takes time in proportion to the rows.
   isUpdateScheduled = true;
 }
