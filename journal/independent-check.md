@@ -57,6 +57,32 @@ Parsing segment files would check every block for P1, but it would copy the impl
 | `skip-restart-recovery` | Fails, but only because the cluster never becomes healthy after the stale majority |
 | `skip-gc-fence` | **Not detected.** A client cannot hold a commit between its pin and its proposal. `test/chaos` can |
 
+## Profiles: the drive, caches, streaming, splits, sites, upgrades and restores
+
+The check covered saves, sync and splits, on one site and one release. Each later feature had tests by its author only. [PROMISES.md](../test/independent/PROMISES.md) now lists 196 promises, and says which of them this package checks.
+Its older rows were compared with the pages for editors, `cluster.md`, `repair.md`, `sign-in.md`, `backup.md`, `http-api.md` and `sdk.md`. Those from `block-store.md`, `formats.md`, `namespaces.md` and most of the runbook were carried over.
+
+Each feature is a flag of the same workload, so the checks of P1 to P7 apply to it unchanged, and flags combine. A profile is a set of flags, and `scripts/check-promises` runs nine of them.
+They are separate processes, because a fork in a process that has a file of a drive open waits for that drive. For the same reason drives are killed, but never paused.
+A profile fails if a count that shows its feature at work is zero, such as announcements before a close or downloads without a fallback from the cache.
+`TestCheckerDetectsDoctoredFeatureRecords` corrupts a valid record in 30 ways. No deliberate defect of the product was built for these checks.
+
+RESULTS
+
+The combinations found the bugs, and the profiles alone found none:
+
+| Run | Result |
+|---|---|
+| Two drives and streamed renders, with client and storage outages of up to 16 s | No violation |
+| A restore with a drive and two sync clients that had all seen every commit | Directories got conflict names, and deleted entries returned. [T301](bugs/T301-restore-with-a-name-reused-twice.md) is fixed. [T302](bugs/T302-restore-in-a-directory-listed-later.md) remained in two of three further runs; the one that compared contents had lost none |
+| An upgrade, and then a restore with a drive and a sync client of 247be6d | The same violation. The old client made conflict copies too: it has no fork records. This run did not compare contents |
+| A review of the forced recovery | It discarded a healthy shard, contrary to its help: [T300](bugs/T300-forced-recovery-discards-healthy-child.md), fixed |
+
+One violation was a mistake in the test: it recorded a GC cycle that it had run after reading the audit log.
+
+Not checked: pins, locks and packages on the drive; a paused drive; purges and revocations during a transfer from a cache; the bounds on prefetches; the balancer;
+a restore while devices save or lag; an interrupted restore; a forced recovery under load; WebDAV, links, groups and quotas under faults.
+
 ## The channel, sync, the mount and jobs
 
 Half of the writers and watchers use the SDK, and their records pass through the same checker. The cluster is first aged with `tessera-bench fill`,
