@@ -67,7 +67,20 @@ They are separate processes, because a fork in a process that has a file of a dr
 A profile fails if a count that shows its feature at work is zero, such as announcements before a close or downloads without a fallback from the cache.
 `TestCheckerDetectsDoctoredFeatureRecords` corrupts a valid record in 30 ways. No deliberate defect of the product was built for these checks.
 
-RESULTS
+One run of all nine with seed 1, just after the fix of T301, had no violation. It took 9 min 46 s on 32 cores at a load average of up to 450 from other programs.
+The longest delivery took 2.8 s, stalls included, so no result depends on their exemption. The profiles then started in any order, and now the longest starts first.
+
+| Promise | Checked operations | Promise | Checked operations |
+|---|--:|---|--:|
+| P1 | 8,069 | `synced` (I10) | 2,943 |
+| P2 | 63,444, of which 261 on drives and 19 with a cache | Announced blocks | 143 |
+| P3 | 20,968 | Saves during a site outage | 1,068 |
+| P4 | 19,927 | Splits, and writes during them | 42 and 353 |
+| P5 | 108,255 | Writes before the finalization | 1,851 |
+| P6 | 16,782 | Restored revisions and synced files | 559 and 606 |
+| P7 | 74,530 | Audited actions | 10,100 |
+
+The load is about 25 saves a second, with four watchers. It says nothing about P7 near a cluster's capacity.
 
 The combinations found the bugs, and the profiles alone found none:
 
