@@ -3,10 +3,12 @@ package formats
 import (
 	"bytes"
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,6 +19,11 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+)
+
+const (
+	methodPropfind = "PROPFIND"
+	xmlTextsKey    = "xml_texts"
 )
 
 // recording holds what the release that wrote a fixture answered and defined.
@@ -36,7 +43,9 @@ type exchange struct {
 	Target string            `json:"target"`
 	Header map[string]string `json:"header,omitempty"`
 	Body   any               `json:"body,omitempty"`
-	// Response has "status", and may have "etag" and either "json" or "sha256". A later release may add JSON members.
+	// RawBody is sent without JSON encoding.
+	RawBody string `json:"raw_body,omitempty"`
+	// Response has "status", and may have "etag" and one of "json", xmlTextsKey and "sha256". A later release may add members to the first two.
 	Response map[string]any `json:"response"`
 }
 
@@ -50,9 +59,9 @@ func newHTTPClient(t *testing.T, cluster *testcluster.Cluster) *http.Client {
 
 // sendRequest returns the actual response in the form of exchange.Response, and its header.
 func (e exchange) sendRequest(t *testing.T, httpClient *http.Client, gatewayURL string) (map[string]any, http.Header) {
-	var body bytes.Buffer
+	body := bytes.NewBufferString(e.RawBody)
 	if e.Body != nil {
-		require.NoError(t, json.NewEncoder(&body).Encode(e.Body))
+		require.NoError(t, json.NewEncoder(body).Encode(e.Body))
 	}
 	var response *http.Response
 	var content []byte
@@ -72,7 +81,7 @@ func (e exchange) sendRequest(t *testing.T, httpClient *http.Client, gatewayURL 
 	if etag := response.Header.Get("ETag"); etag != "" {
 		actual["etag"] = etag
 	}
-	if strings.HasSuffix(response.Header.Get("Content-Type"), "json") {
+	if len(content) > 0 && strings.HasSuffix(response.Header.Get("Content-Type"), "json") {
 		var object map[string]any
 		require.NoError(t, json.Unmarshal(content, &object))
 		delete(object, "detail") // The wording of a problem may change, and so may an opaque token.
@@ -81,10 +90,26 @@ func (e exchange) sendRequest(t *testing.T, httpClient *http.Client, gatewayURL 
 			delete(object, "time") // It is the current time.
 		}
 		actual["json"] = object
+	} else if e.Method == methodPropfind {
+		actual[xmlTextsKey] = collectXMLTexts(content)
 	} else {
 		actual["sha256"] = block.Sum(content).String()
 	}
 	return actual, response.Header
+}
+
+// variableXMLText matches white space, the remaining time of a lease, and an entity tag, which a restore changes.
+var variableXMLText = regexp.MustCompile(`^(\s*$|Second-|")`)
+
+// collectXMLTexts returns the set of the text nodes in document that variableXMLText does not match.
+func collectXMLTexts(document []byte) map[string]any {
+	texts, decoder := map[string]any{}, xml.NewDecoder(bytes.NewReader(document))
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		if text, isText := token.(xml.CharData); isText && !variableXMLText.Match(text) {
+			texts[string(text)] = true
+		}
+	}
+	return texts
 }
 
 func replayExchanges(t *testing.T, cluster *testcluster.Cluster, exchanges []exchange) {

@@ -165,6 +165,10 @@ func (s shapeSet) addTables(t *testing.T, directory string) map[uint32]uint64 {
 		}
 		group := groupsByKeyspace[keyspace]
 		if s["table key "+getKeyKind(group, key)] = true; group == control.GroupID {
+			records := map[string]proto.Message{"au": new(controlpb.User), "ad": new(controlpb.Device), "gi": new(controlpb.UserGroup), "sl": new(controlpb.ShareLink)}
+			if record := records[getKeyKind(group, key)]; record != nil {
+				s.addFields(t, string(proto.MessageName(record).Name())+".", value, record)
+			}
 			return
 		}
 		if key[0] > 'A' && key[0] != 'R' && shardState.IsMigrated {
@@ -181,6 +185,14 @@ func (s shapeSet) addTables(t *testing.T, directory string) map[uint32]uint64 {
 			s.addFields(t, "History.", value, new(journalpb.History))
 		case 'E', 'H':
 			s.addFields(t, "Node.", value, new(journalpb.Node))
+		case 'O':
+			s.addFields(t, "PageHeader.", value, new(journalpb.PageHeader))
+		case 'r':
+			s.addFields(t, "RoleVersions.", value, new(journalpb.RoleVersions))
+		case 'u':
+			s.addFields(t, "UploadLinkUsage.", value, new(journalpb.UploadLinkUsage))
+		case 'w':
+			s.addFields(t, "WebDAVState.", value, new(journalpb.WebDAVState))
 		case 'J':
 			entry, err := wire.DecodeEntry(value)
 			require.NoError(t, err)

@@ -14,15 +14,20 @@ import (
 func verifyStagedPagesAreGone(t *testing.T, cluster *testcluster.Cluster) {
 	const pageKind, stagedPageKind = "P", "Q"
 	countsByKeyKind := map[string]int{}
+	visitBackupKeys(t, cluster, func(group uint32, key []byte) { countsByKeyKind[getKeyKind(group, key)]++ })
+	require.Positive(t, countsByKeyKind[pageKind])
+	require.Zero(t, countsByKeyKind[stagedPageKind], "neither a commit nor the collection removed the fixture's keys of staged pages")
+}
+
+// visitBackupKeys passes each key of a new backup to visit.
+func visitBackupKeys(t *testing.T, cluster *testcluster.Cluster, visit func(group uint32, key []byte)) {
 	require.NoError(t, cluster.Admin.DownloadBackup(t.Context(), func(file io.Reader) error {
 		_, err := backup.ReadFile(file, func(chunk *backup.Chunk) error {
 			for _, key := range chunk.Keys {
-				countsByKeyKind[getKeyKind(chunk.Group, key)]++
+				visit(chunk.Group, key)
 			}
 			return nil
 		})
 		return err
 	}))
-	require.Positive(t, countsByKeyKind[pageKind])
-	require.Zero(t, countsByKeyKind[stagedPageKind], "neither a commit nor the collection removed the fixture's keys of staged pages")
 }

@@ -22,6 +22,7 @@ var shapesOfVersion4 = slices.Concat(
 	prefixWords("file ", "identity+4+* gateways.json map-floor.json"),
 	[]string{"Head.history_number", "change of file: resolve", "unapplied operation with a mark", "unapplied shard command: raise_account_version"},
 	[]string{"unapplied control command: copied_grants", "revocations of a storage node", "trash log", "record with a piece table", "split shard"},
+	collaborationShapes,
 )
 
 // finalizeUpgrade first saves a name that the migration to version 4 indexes, and returns the namespace of that name.

@@ -227,7 +227,11 @@ func (w *workload) recordAnswers() {
 	w.recordQueries(revoked.Token, http.StatusUnauthorized, "/v1/me")
 	w.recordQueries(disabled.Token, http.StatusUnauthorized, "/v1/me")
 
-	w.recordQueries(w.owner.Token, http.StatusOK, "/v1/namespaces", "/v1/users/"+w.name+"-owner/devices", prefix+"/files/STRASSE", prefix+"/files/final/shot")
+	w.recordQueries(w.owner.Token, http.StatusOK, "/v1/users/"+w.name+"-owner/devices")
+	for _, device := range w.Queries[len(w.Queries)-1].Response["json"].(map[string]any)["devices"].([]any) {
+		delete(device.(map[string]any), "last_used_at") // A replay changes it.
+	}
+	w.recordQueries(w.owner.Token, http.StatusOK, "/v1/namespaces", prefix+"/files/STRASSE", prefix+"/files/final/shot")
 	shot, err := w.owner.Stat(ctx, w.namespace, client.Query{Path: "final/shot"})
 	require.NoError(t, err)
 	shot, err = w.owner.Stat(ctx, w.namespace, client.Query{FileID: shot.FileID})
