@@ -143,7 +143,7 @@ paths:
       description: Administrators only.
       parameters:
         - {name: query, in: query, description: "A part of the name, in any case, or the ID.", schema: {type: string}}
-        - {name: member, in: query, description: A user who has a role of their own in the namespace., schema: {type: string}}
+        - {name: member, in: query, description: A user who has a role in the namespace as a member or through a group., schema: {type: string}}
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/page_token"
       responses:

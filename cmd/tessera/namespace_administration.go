@@ -34,7 +34,7 @@ func newNamespaceListCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&listsAll, "all", false, "list the namespaces of all users; requires an administrator")
 	command.Flags().StringVar(&query.Text, "search", "", "list only the namespaces whose name contains `TEXT`, in any case")
-	command.Flags().StringVar(&query.Member, "member", "", "list only the namespaces in which `USER` has a role of their own")
+	command.Flags().StringVar(&query.Member, "member", "", "list only the namespaces in which `USER` has a role, also through a group")
 	command.Flags().IntVar(&query.Limit, "limit", 0, "list one page of `N` namespaces, in the order of their IDs")
 	command.Flags().StringVar(&query.PageToken, "page-token", "", "continue with the page that has this `TOKEN`")
 	return command

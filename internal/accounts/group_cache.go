@@ -34,6 +34,12 @@ func (c *Client) ListCachedGroupMembers(ids ...api.GroupID) (users []string) {
 	return users
 }
 
+// FindDeletedGroup returns the last name of the group id, if the cache has it as deleted. Gateways only.
+func (c *Client) FindDeletedGroup(id api.GroupID) (name string, isDeleted bool) {
+	group, _ := c.cache.findGroup(id)
+	return group.GetName(), group.GetIsDeleted()
+}
+
 // OnGroupRemoval registers a callback that receives the users who have left a group, once GetUserGroups shows that.
 // It must not block. Gateways only.
 func (c *Client) OnGroupRemoval(callback func(isAffected map[string]bool)) {

@@ -35,6 +35,7 @@ func TestGroupsExpiryAndLimitedDevices(t *testing.T) {
 		"an expiry ends a stream and is audited":      testMembershipExpiry,
 		"a split keeps groups and expiries":           testGroupsAfterSplit,
 		"a limited device can do nothing else":        testLimitedDevice,
+		"the list of all namespaces follows groups":   testNamespaceListWithGroups,
 		"a device shows its last use":                 testLastUse,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newAdministrator(t, cluster)) })
@@ -255,6 +256,24 @@ func testLimitedDevice(t *testing.T, administrator *device) {
 	}
 	limited.send("DELETE", "/v1/session", nil).requireStatus(204)
 	limited.send("GET", prefix, nil).requireProblem(401, "unauthenticated")
+}
+
+func testNamespaceListWithGroups(t *testing.T, administrator *device) {
+	id, prefix := administrator.createNamespace()
+	administrator.createNamespace()
+	user := administrator.createUser()
+	listIDs := func() []any {
+		return collectField(administrator.send("GET", "/v1/cluster/namespaces?member="+user.user, nil).requireJSON(200)["namespaces"], "id")
+	}
+	expectedIDs, group := listIDs(), administrator.createGroup(user)
+	administrator.send("PUT", prefix+"/groups/"+group, object{}).requireStatus(200)
+	require.ElementsMatch(t, append(expectedIDs, id), listIDs())
+	administrator.send("DELETE", "/v1/groups/"+group, nil).requireStatus(204)
+	require.ElementsMatch(t, expectedIDs, listIDs())
+
+	// The count and the limit of groups use the same records.
+	administrator.send("PUT", prefix+"/groups/"+administrator.createGroup(), object{}, "Idempotency-Key", "share").requireStatus(200)
+	require.EqualValues(t, 2, administrator.send("GET", prefix+"/summary", nil).requireJSON(200)["member_count"])
 }
 
 func testLastUse(t *testing.T, administrator *device) {

@@ -33,6 +33,23 @@ func (h namespaceEndpoints) nameGroupMembers(ctx context.Context, members []api.
 	return named, nil
 }
 
+// removeDeletedGroups ends the memberships of deleted groups, which give no access but count toward api.MaxGroupsPerNamespace.
+func (h namespaceEndpoints) removeDeletedGroups(ctx context.Context, scope shard.Scope) error {
+	list, err := h.shards.ListMembersAndGroups(ctx, scope)
+	if err != nil {
+		return err
+	}
+	scope.IdempotencyKey = ""
+	for _, member := range list.Groups {
+		if name, isDeleted := h.accounts.FindDeletedGroup(member.ID); isDeleted {
+			if err := h.shards.RemoveGroupMember(ctx, scope, member.ID, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (h namespaceEndpoints) setGroupMember(ctx context.Context, call *call, id api.GroupID) error {
 	var request api.SetMemberRequest
 	if err := call.readJSON(&request); err != nil {
@@ -43,6 +60,9 @@ func (h namespaceEndpoints) setGroupMember(ctx context.Context, call *call, id a
 	}
 	group, err := h.accounts.GetGroup(ctx, id)
 	if err != nil {
+		return err
+	}
+	if err := h.removeDeletedGroups(ctx, call.scope); err != nil {
 		return err
 	}
 	change := shard.MemberChange{Principal: shard.FormatGroupPrincipal(id), GroupName: group.Name, Request: request, Now: h.control.Clock.Now()}

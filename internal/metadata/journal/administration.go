@@ -118,9 +118,9 @@ func listAllNamespaces(state *writeBuffer, query *journalpb.Query, answer *journ
 			answer.HasMore, answer.Seq = true, namespace
 			return
 		}
-		current := view{state: state, namespace: namespace, head: head, nowUnixNano: query.ArrivalUnixNano}
+		current := view{state: state, namespace: namespace, head: head, nowUnixNano: query.ArrivalUnixNano, caller: query.Caller}
 		hasText := text == "" || strings.Contains(api.FoldName(head.Name), text) || parseError == nil && uint64(searchedID) == namespace
-		if hasText && (query.Member == "" || current.getRole(query.Member) != "") {
+		if hasText && (query.Member == "" || current.getCallerRole(query.Member) != "") {
 			answer.Summaries = append(answer.Summaries, current.getSummary())
 		}
 	}

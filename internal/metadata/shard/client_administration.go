@@ -53,7 +53,7 @@ func (c *Client) GetSummary(ctx context.Context, scope Scope) (api.NamespaceSumm
 type NamespaceFilter struct {
 	// Text is a part of the name, compared as api.FoldName does, or the ID.
 	Text string
-	// Member is a user with a role of their own.
+	// Member is a user with a role of their own or through a group.
 	Member string
 }
 

@@ -65,12 +65,16 @@ func (c *Client) describeCaller(ctx context.Context, user string) *journalpb.Cal
 }
 
 // setQueryCaller omits the caller from a list of namespaces, which names the groups as further users.
+// The list of all namespaces needs the groups of the member by which it filters.
 func (c *Client) setQueryCaller(ctx context.Context, query *journalpb.Query) {
-	if query.Type == journalpb.Query_LIST_NAMESPACES {
-		return
-	}
-	if query.Caller = c.describeCaller(ctx, query.User); query.Command != nil {
-		query.Command.Caller = query.Caller
+	switch query.Type {
+	case journalpb.Query_LIST_NAMESPACES:
+	case journalpb.Query_LIST_ALL_NAMESPACES:
+		query.Caller = c.describeCaller(ctx, query.Member)
+	default:
+		if query.Caller = c.describeCaller(ctx, query.User); query.Command != nil {
+			query.Command.Caller = query.Caller
+		}
 	}
 }
 
