@@ -41,6 +41,15 @@ A device's saves of one day therefore update one copy, and the device cannot del
 
 A `PUT` chooses its target after the body is stored. A colleague's save during a long upload then turns it into a conflict copy without a second transfer.
 
+## Concurrent saves and documents of several files
+
+Two devices saved one file in five styles beside a syncing device, under kills and pauses. In 60 of 658 rounds an unseen revision left the tree without a conflict:
+in 59 the second device created the path between the first one's removal and creation ([T347](bugs/T347-webdav-creation-between-removal-and-save.md)), and in one a save followed the file to its backup name ([T343](bugs/T343-webdav-deletes-a-save-to-the-backup-name.md)).
+
+The rule for single files also mixed packages and databases ([T340](bugs/T340-webdav-mixes-databases-and-packages.md)). Redirecting a package's writes to a conflict copy of the package was rejected:
+rclone skips the files that look unchanged, so that copy would be incomplete. The writes are refused instead.
+The check runs at each write beneath a package, so it examines 256 entries and takes a larger package as seen if those are. The limit for directories, which takes a large one as unseen, would stop the upload of a device's own package at 4,096 entries.
+
 ## Locks
 
 A lock token is a lease beside the file's ordinary lock, in the shard. It is removed with that lock. Directory locks are stored in the same way but enforced by gateways:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"path"
 	"slices"
@@ -51,6 +52,23 @@ func (r *Request) selectDestination(ctx context.Context, requested *resource) (d
 	return destination{conflictCopy, requested.File.FileID}, err
 }
 
+// prepareDestination is selectDestination for a write. If another device took the path after this one had removed an unseen file
+// from it, that file cannot return, and first becomes a conflict copy. The name of that copy identifies the revision, so it is made once.
+func (r *Request) prepareDestination(ctx context.Context, requested *resource) (destination, error) {
+	if former := requested.Predecessor; former != nil && former.Kind == api.KindFile && !r.hasSeen(requested) {
+		directory, name := path.Split(requested.File.Path)
+		author := names.Author{User: former.User, Device: fmt.Sprint("revision ", former.Revision)}
+		preserved, err := r.describePath(ctx, directory+names.FormatConflictName(name, author, former.Time.UTC(), 1), true)
+		if err == nil && preserved.ParentID != 0 && preserved.File == nil && !preserved.HasFormerOccupant {
+			_, err = r.commitOperations(ctx, destination{preserved, requested.File.FileID}.addressOperation(newCopyOperation(former)))
+		}
+		if err != nil {
+			return destination{}, err
+		}
+	}
+	return r.selectDestination(ctx, requested)
+}
+
 // findConflictCopy returns the conflict copy of original that the device has written today, or else the first unoccupied name for one.
 // Repeated saves and retries thus become revisions of one copy.
 func (r *Request) findConflictCopy(ctx context.Context, original *resource) (*resource, error) {
@@ -95,19 +113,27 @@ func (t *resource) hasDisplaced(source *api.FileInfo, isMove bool) bool {
 	return t.Displaced != nil && t.Displaced.Kind == source.Kind && (!isMove || t.Displaced.FileID != source.FileID)
 }
 
+// planRestoration returns the operations that move the displaced entry back to t or, if it is a deleted file, undelete it as of seq.
+func (t *resource) planRestoration(seq api.Seq) []api.Operation {
+	if t.Moved == nil {
+		return []api.Operation{{Op: api.OpRestore, Path: t.path, SourceRevision: seq}}
+	}
+	operations := []api.Operation{{Op: api.OpMove, FileID: t.Moved.FileID, BaseRevision: t.Moved.Revision, Destination: t.path}}
+	if t.Moved.Kind != api.KindDirectory { // The program expects its backup file.
+		operations = append(operations, api.Operation{Op: api.OpCopy, Path: t.Moved.Path, SourceFileID: t.Moved.FileID})
+	}
+	return operations
+}
+
 // restoreDisplaced returns the displaced entry of target, which is unoccupied, to its path. It gives errRestored on success.
 func (r *Request) restoreDisplaced(ctx context.Context, target *resource) (err error) {
-	switch displaced, moved := target.Displaced, target.Moved; {
-	case moved != nil:
-		operations := []api.Operation{{Op: api.OpMove, FileID: moved.FileID, BaseRevision: moved.Revision, Destination: target.path}}
-		if moved.Kind != api.KindDirectory { // The program expects its backup file.
-			operations = append(operations, api.Operation{Op: api.OpCopy, Path: moved.Path, SourceFileID: moved.FileID})
+	if target.Displaced.Kind == api.KindDirectory && target.Moved == nil {
+		err = r.undeleteTree(ctx, shard.Selector{FileID: target.Displaced.FileID, Seq: target.DisplacedSeq})
+	} else {
+		var operations []api.Operation
+		if operations, err = r.planCompanionRestoration(ctx, target); err == nil {
+			_, err = r.commitOperations(ctx, append(operations, target.planRestoration(target.DisplacedSeq)...)...)
 		}
-		_, err = r.commitOperations(ctx, operations...)
-	case displaced.Kind != api.KindDirectory:
-		_, err = r.commitOperations(ctx, api.Operation{Op: api.OpRestore, Path: target.path, SourceRevision: target.DisplacedSeq})
-	default:
-		err = r.undeleteTree(ctx, shard.Selector{FileID: displaced.FileID, Seq: target.DisplacedSeq})
 	}
 	if err != nil {
 		return err

@@ -84,7 +84,7 @@ func (r *Request) lockResource(ctx context.Context) error {
 
 // createEmptyFile occupies target, as RFC 4918 requires for the lock of an unmapped URL.
 func (r *Request) createEmptyFile(ctx context.Context, target *resource) error {
-	if err := r.checkLeases(target, true); err != nil {
+	if err := cmp.Or(r.checkLeases(target, true), r.checkDocument(ctx, target, false)); err != nil {
 		return err
 	}
 	if target.hasDisplaced(uploadedFile, false) {

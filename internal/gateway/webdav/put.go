@@ -1,7 +1,10 @@
 package webdav
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io"
 	"strconv"
 	"time"
 
@@ -13,20 +16,33 @@ import (
 // headerModifiedTime has the mtime of an upload in Unix seconds. rclone and the clients of ownCloud and Nextcloud send it.
 const headerModifiedTime = "X-OC-Mtime"
 
+// headerExpectedLength has the length of a file that Finder sends in chunks.
+const headerExpectedLength = "X-Expected-Entity-Length"
+
 // upload is a PUT. It chooses its destination after the body is stored, so that a concurrent save costs no second transfer.
 type upload struct {
 	*Request
 	// target is nil once it has served one attempt to commit.
 	target      *resource
 	hasReadBody bool
-	destination destination
+	// missingBytes is the value of headerExpectedLength, or 0, less the bytes that were read.
+	missingBytes int64
+	destination  destination
 	// file is the resulting revision at the destination.
 	file api.FileInfo
 }
 
 func (u *upload) Read(buffer []byte) (int, error) {
 	u.hasReadBody = true
-	return u.Exchange.Read(buffer)
+	count, err := u.Exchange.Read(buffer)
+	if u.missingBytes -= int64(count); errors.Is(err, io.EOF) && u.missingBytes > 0 {
+		err = newShortBodyProblem(u.missingBytes)
+	}
+	return count, err
+}
+
+func newShortBodyProblem(missingBytes int64) error {
+	return api.NewProblem(api.CodeInvalidRequest, "the request body is %d bytes shorter than %s", missingBytes, headerExpectedLength)
 }
 
 func (r *Request) putFile(ctx context.Context) error {
@@ -39,7 +55,14 @@ func (r *Request) putFile(ctx context.Context) error {
 		attributes.ModifiedTime = time.Unix(int64(seconds), 0)
 		r.Writer.Header().Set(headerModifiedTime, "accepted")
 	}
-	u := &upload{Request: r}
+	expectedLength, err := strconv.ParseUint(cmp.Or(r.HTTP.Header.Get(headerExpectedLength), "0"), 10, 63)
+	if err != nil {
+		return api.NewProblem(api.CodeInvalidRequest, "%s is %.50q, expected a number of bytes", headerExpectedLength, r.HTTP.Header.Get(headerExpectedLength))
+	}
+	if length := r.HTTP.ContentLength; 0 <= length && length < int64(expectedLength) {
+		return newShortBodyProblem(int64(expectedLength) - length)
+	}
+	u := &upload{Request: r, missingBytes: int64(expectedLength)}
 	if err := retryStale(func() error { return u.storeBody(ctx, attributes) }); err != nil {
 		return err
 	}
@@ -60,7 +83,10 @@ func (u *upload) describeTarget(ctx context.Context) (err error) {
 	if err := u.checkConditions(ctx, u.target); err != nil {
 		return err
 	}
-	return u.checkLeases(u.target, u.target.File == nil)
+	if err := u.checkLeases(u.target, u.target.File == nil); err != nil {
+		return err
+	}
+	return u.checkDocument(ctx, u.target, false)
 }
 
 // storeBody gives a staleError only while the body is unread.
@@ -95,7 +121,7 @@ func (u *upload) commitContent(ctx context.Context, content api.Operation, commi
 	}
 	// A device that sends the current bytes has seen them.
 	u.target.IsSeen = u.target.IsSeen || hasContent(u.target.File, content)
-	if u.destination, err = u.selectDestination(ctx, u.target); err != nil {
+	if u.destination, err = u.prepareDestination(ctx, u.target); err != nil {
 		return err
 	}
 	content.IsExecutable = u.target.File != nil && u.target.File.IsExecutable

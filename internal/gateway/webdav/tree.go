@@ -25,7 +25,10 @@ func (r *Request) createCollection(ctx context.Context) error {
 		if target.File != nil {
 			return r.refuseMethod("%q already exists", r.path)
 		}
-		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true)); err != nil {
+		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true), r.checkPackage(ctx, target)); err != nil {
+			return err
+		}
+		if err := r.restoreDisplacedPackage(ctx, target); err != nil {
 			return err
 		}
 		if _, err := r.commitOperations(ctx, destination{resource: target}.addressOperation(api.Operation{Op: api.OpMkdir})); err != nil {
@@ -44,8 +47,11 @@ func (r *Request) deleteResource(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true)); err != nil {
+		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true), r.checkDocument(ctx, target, true)); err != nil {
 			return err
+		}
+		if target.ChangedBackupOf != "" && !r.hasCurrentETag(target) {
+			return api.NewProblem(api.CodeInvalidState, "%q has a save from another device that followed its renaming from %q, and the new %[2]q lacks that save", r.path, target.ChangedBackupOf)
 		}
 		// rclone deletes a file that has another size after its upload, as the original of a conflict copy has.
 		conflictCopy, err := r.selectDestination(ctx, target)
@@ -112,14 +118,22 @@ func (t *transfer) runAttempt(ctx context.Context) error {
 		return api.NewProblem(api.CodeConflict, "%q exists, and Overwrite is F", t.destinationPath)
 	}
 	if t.isMove {
-		if err := t.checkLeases(source, true); err != nil {
+		if err := cmp.Or(t.checkLeases(source, true), t.checkPackage(ctx, source)); err != nil {
 			return err
 		}
+	}
+	if t.isMove && !source.IsSeen { // An unseen log may follow its database to a new name.
+		err = t.checkPackage(ctx, requested)
+	} else {
+		err = t.checkDocument(ctx, requested, false)
+	}
+	if err != nil {
+		return err
 	}
 	if err := t.restoreDisplacedTree(ctx, source, requested, t.isMove); err != nil {
 		return err
 	}
-	selected, err := t.selectDestination(ctx, requested)
+	selected, err := t.prepareDestination(ctx, requested)
 	if err != nil {
 		return err
 	}

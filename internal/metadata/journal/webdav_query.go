@@ -2,6 +2,7 @@ package journal
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
@@ -13,6 +14,8 @@ const (
 	maxWebDAVAnswerBytes = 1 << 20
 	// maxSeenEntries bounds the entries of a directory that isTreeSeen examines.
 	maxSeenEntries = 4096
+	// maxSampledEntries replaces maxSeenEntries for a package, which is examined at each write beneath it.
+	maxSampledEntries = 256
 )
 
 func (v *view) answerWebDAVQuery(query *journalpb.Query, answer *journalpb.WebDAVAnswer) *refusal {
@@ -37,13 +40,16 @@ func (v *view) answerWebDAVQuery(query *journalpb.Query, answer *journalpb.WebDA
 			target = v.findChild(parent, query.Path[nameOffset:])
 		}
 	}
-	device := query.Webdav.GetDevice()
+	device, isSampled := query.Webdav.GetDevice(), query.Webdav.GetIsSampled()
 	if target != nil {
 		answer.Entry, answer.States = encodeFileInfo(target), append(answer.States, v.describeWebDAVState(target.FileId))
-		answer.IsSeen = device != "" && v.isTreeSeen(target.node, device)
+		if device != "" {
+			answer.IsSeen = v.isTreeSeen(target.node, device, isSampled) && v.areLogsSeen(target, device)
+			answer.ChangedBackupOf = v.findChangedBackupSource(target, device)
+		}
 	}
-	if device != "" && target != rootEntry && (target == nil || target.isDirectory()) {
-		v.describeDisplacedEntry(query.Path, device, answer)
+	if device != "" && target != rootEntry && (target == nil || target.isDirectory() || !answer.IsSeen) {
+		v.describeDisplacedEntry(query.Path, device, isSampled, answer)
 	}
 	return nil
 }
@@ -85,10 +91,14 @@ func (v *view) isRevisionSeen(revision *node, device string) bool {
 }
 
 // isTreeSeen is isRevisionSeen for root or, if that is a directory, for every file and symlink beneath it.
-func (v *view) isTreeSeen(root *node, device string) bool {
-	found := []*node{root}
-	for index := 0; index < len(found); index++ {
-		if found[index] == nil || len(found) > maxSeenEntries {
+// With isSampled it examines the first maxSampledEntries. Otherwise a directory with more than maxSeenEntries is unseen.
+func (v *view) isTreeSeen(root *node, device string, isSampled bool) bool {
+	found, limit := []*node{root}, maxSeenEntries
+	if isSampled {
+		limit = maxSampledEntries
+	}
+	for index := 0; index < min(len(found), limit); index++ {
+		if found[index] == nil || len(found) > limit && !isSampled {
 			return false
 		}
 		if found[index].Kind != kindDirectory {
@@ -97,16 +107,50 @@ func (v *view) isTreeSeen(root *node, device string) bool {
 			}
 			continue
 		}
-		for _, link := range v.listLinks(found[index], "", maxSeenEntries) {
+		if len(found) > limit {
+			continue
+		}
+		for _, link := range v.listLinks(found[index], "", limit) {
 			found = append(found, v.getNode(link.fileID))
 		}
 	}
 	return true
 }
 
+// areLogsSeen reports whether device has seen the logs of file, which are part of its content if it is a database.
+func (v *view) areLogsSeen(file *entry, device string) bool {
+	return file.Kind != kindFile || !slices.ContainsFunc(api.DatabaseLogSuffixes[:], func(suffix string) bool {
+		log := v.findChild(file.parent, file.Name+suffix)
+		return log != nil && log.Size > 0 && !v.isRevisionSeen(log.node, device)
+	})
+}
+
+// findChangedBackupSource returns the name from which device renamed file within its directory, if that name is occupied again
+// and another device has written file since. That save was meant for the document that now has the name.
+func (v *view) findChangedBackupSource(file *entry, device string) string {
+	if file.Kind != kindFile || v.isRevisionSeen(file.node, device) {
+		return ""
+	}
+	revision, isChanged := file.node, false
+	for range maxAuthorLookups {
+		previous := v.withSeq(revision.Revision - 1).getNode(file.FileId)
+		switch {
+		case previous == nil || previous.ParentId != file.ParentId:
+			return ""
+		case previous.Name == file.Name:
+			revision, isChanged = previous, true
+		case isChanged && revision.Device == device && api.FoldName(previous.Name) != api.FoldName(file.Name) && v.findChild(file.parent, previous.Name) != nil:
+			return previous.Name
+		default:
+			return ""
+		}
+	}
+	return ""
+}
+
 // describeDisplacedEntry selects a former occupant of path that device has removed without having seen it, and that no other device
 // has changed since. The candidates are the last one that was no directory, and otherwise the last of all.
-func (v *view) describeDisplacedEntry(path, device string, answer *journalpb.WebDAVAnswer) {
+func (v *view) describeDisplacedEntry(path, device string, isSampled bool, answer *journalpb.WebDAVAnswer) {
 	search := occupantSearch{view: v, remainingFormerLinks: math.MaxInt}
 	search.yield = func(occupant *entry) bool {
 		removalSeq := search.interval.end
@@ -116,7 +160,7 @@ func (v *view) describeDisplacedEntry(path, device string, answer *journalpb.Web
 		answer.HasFormerOccupant = true
 		current := v.getNode(occupant.FileId)
 		isDisplaced := !current.GetIsPurged() && (current.GetRevision() < removalSeq || current.GetDevice() == device) &&
-			!v.withSeq(removalSeq-1).isTreeSeen(occupant.node, device) && (occupant.isDirectory() || !v.isRevisionSeen(current, device)) &&
+			!v.withSeq(removalSeq-1).isTreeSeen(occupant.node, device, isSampled) && (occupant.isDirectory() || !v.isRevisionSeen(current, device)) &&
 			v.getJournalEntry(removalSeq).GetDevice() == device
 		if isDisplaced {
 			answer.DisplacedEntry, answer.DisplacedSeq, answer.MovedEntry = encodeFileInfo(occupant), removalSeq-1, nil

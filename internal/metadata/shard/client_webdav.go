@@ -37,13 +37,26 @@ type PathDescription struct {
 	DisplacedSeq api.Seq
 	// Moved is the current state of Displaced, or nil if that is deleted.
 	Moved *api.FileInfo
+	// Predecessor takes the role of Displaced if another file, which the device has not seen, has the path now.
+	Predecessor *api.FileInfo
 	// HasFormerOccupant and Displaced are set only if the path has no file or symlink.
 	HasFormerOccupant bool
+	// ChangedBackupOf is the name from which the device renamed File, if that is occupied again and another device has written File since.
+	ChangedBackupOf string
 }
 
 // DescribePath sets IsSeen and Displaced for scope.Device, if that is not empty. An empty path is the root directory.
 func (c *Client) DescribePath(ctx context.Context, scope Scope, path string) (PathDescription, error) {
-	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_DESCRIBE_WEBDAV, Path: path, Webdav: &journalpb.WebDAVQuery{Device: scope.Device}})
+	return c.queryPath(ctx, scope, path, &journalpb.WebDAVQuery{Device: scope.Device})
+}
+
+// DescribePackage is DescribePath that judges a large directory by its first entries, in breadth-first order.
+func (c *Client) DescribePackage(ctx context.Context, scope Scope, path string) (PathDescription, error) {
+	return c.queryPath(ctx, scope, path, &journalpb.WebDAVQuery{Device: scope.Device, IsSampled: true})
+}
+
+func (c *Client) queryPath(ctx context.Context, scope Scope, path string, query *journalpb.WebDAVQuery) (PathDescription, error) {
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_DESCRIBE_WEBDAV, Path: path, Webdav: query})
 	if err != nil {
 		return PathDescription{}, err
 	}
@@ -59,7 +72,13 @@ func (c *Client) DescribePath(ctx context.Context, scope Scope, path string) (Pa
 	description := PathDescription{
 		Seq: api.Seq(answer.Seq), ParentID: api.FileID(compact.GetParentId()), File: decodeFile(compact.GetEntry()), AncestorLeases: compact.GetAncestorLeases(),
 		IsSeen: compact.GetIsSeen(), Displaced: decodeFile(compact.GetDisplacedEntry()), DisplacedSeq: api.Seq(compact.GetDisplacedSeq()), Moved: decodeFile(compact.GetMovedEntry()),
-		HasFormerOccupant: compact.GetHasFormerOccupant(),
+		HasFormerOccupant: compact.GetHasFormerOccupant(), ChangedBackupOf: compact.GetChangedBackupOf(),
+	}
+	if file := description.File; file != nil && file.Kind != api.KindDirectory {
+		if displaced := description.Displaced; displaced != nil && displaced.FileID != file.FileID {
+			description.Predecessor = displaced
+		}
+		description.Displaced, description.Moved, description.HasFormerOccupant = nil, nil, false
 	}
 	if description.File != nil {
 		description.State, err = getOnlyElement(compact.States, err)

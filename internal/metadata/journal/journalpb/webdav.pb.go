@@ -359,7 +359,8 @@ func (x *WebDAVCommand) GetSeenRevision() uint64 {
 type WebDAVQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FileIds       []uint64               `protobuf:"varint,1,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
-	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"` // If set, the answer has is_seen and displaced_entry for this device.
+	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`                         // If set, the answer has is_seen and displaced_entry for this device.
+	IsSampled     bool                   `protobuf:"varint,3,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"` // A large directory then counts as seen if its first entries are, in breadth-first order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +409,13 @@ func (x *WebDAVQuery) GetDevice() string {
 	return ""
 }
 
+func (x *WebDAVQuery) GetIsSampled() bool {
+	if x != nil {
+		return x.IsSampled
+	}
+	return false
+}
+
 // WebDAVAnswer encodes each entry as in Answer.entries. An absent one is empty.
 type WebDAVAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,13 +425,15 @@ type WebDAVAnswer struct {
 	ParentId       uint64         `protobuf:"varint,3,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`                  // 0 unless the parent is a directory.
 	AncestorLeases []*Lease       `protobuf:"bytes,4,rep,name=ancestor_leases,json=ancestorLeases,proto3" json:"ancestor_leases,omitempty"` // All of the parent, and the recursive ones above it.
 	IsSeen         bool           `protobuf:"varint,5,opt,name=is_seen,json=isSeen,proto3" json:"is_seen,omitempty"`
-	// A former entry at a path that has no file, as of displaced_seq, if the device has removed it without having seen it.
+	// A former entry at a path that has no seen file, as of displaced_seq, if the device has removed it without having seen it.
 	DisplacedEntry    []byte `protobuf:"bytes,6,opt,name=displaced_entry,json=displacedEntry,proto3" json:"displaced_entry,omitempty"`
 	DisplacedSeq      uint64 `protobuf:"varint,7,opt,name=displaced_seq,json=displacedSeq,proto3" json:"displaced_seq,omitempty"`
 	MovedEntry        []byte `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"` // The current state of displaced_entry, unless it is deleted.
 	HasFormerOccupant bool   `protobuf:"varint,9,opt,name=has_former_occupant,json=hasFormerOccupant,proto3" json:"has_former_occupant,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The device renamed entry from this name, which is occupied again, and another device has written entry since.
+	ChangedBackupOf string `protobuf:"bytes,10,opt,name=changed_backup_of,json=changedBackupOf,proto3" json:"changed_backup_of,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WebDAVAnswer) Reset() {
@@ -519,6 +529,13 @@ func (x *WebDAVAnswer) GetHasFormerOccupant() bool {
 	return false
 }
 
+func (x *WebDAVAnswer) GetChangedBackupOf() string {
+	if x != nil {
+		return x.ChangedBackupOf
+	}
+	return ""
+}
+
 var File_internal_metadata_journal_journalpb_webdav_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
@@ -558,10 +575,12 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\n" +
 	"properties\x18\x06 \x03(\v2\x1c.tessera.journal.v1.PropertyR\n" +
 	"properties\x12#\n" +
-	"\rseen_revision\x18\a \x01(\x04R\fseenRevision\"@\n" +
+	"\rseen_revision\x18\a \x01(\x04R\fseenRevision\"_\n" +
 	"\vWebDAVQuery\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\x04R\afileIds\x12\x16\n" +
-	"\x06device\x18\x02 \x01(\tR\x06device\"\xf6\x02\n" +
+	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1d\n" +
+	"\n" +
+	"is_sampled\x18\x03 \x01(\bR\tisSampled\"\xa2\x03\n" +
 	"\fWebDAVAnswer\x127\n" +
 	"\x06states\x18\x01 \x03(\v2\x1f.tessera.journal.v1.WebDAVStateR\x06states\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x1b\n" +
@@ -572,7 +591,9 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\rdisplaced_seq\x18\a \x01(\x04R\fdisplacedSeq\x12\x1f\n" +
 	"\vmoved_entry\x18\b \x01(\fR\n" +
 	"movedEntry\x12.\n" +
-	"\x13has_former_occupant\x18\t \x01(\bR\x11hasFormerOccupantBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
+	"\x13has_former_occupant\x18\t \x01(\bR\x11hasFormerOccupant\x12*\n" +
+	"\x11changed_backup_of\x18\n" +
+	" \x01(\tR\x0fchangedBackupOfBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_metadata_journal_journalpb_webdav_proto_rawDescOnce sync.Once
