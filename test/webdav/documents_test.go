@@ -114,6 +114,8 @@ func testCreationDuringSave(t *testing.T, f fixture) {
 	f.ana.createFile("moved", "old")
 	f.ben.requireStatus(204, "DELETE", "deleted", "")
 	f.ben.requireTransfer(201, "MOVE", "moved", "bak")
+	cy.createFile("deleted", "first concurrent")
+	cy.requireStatus(204, "DELETE", "deleted", "")
 	cy.createFile("deleted", "concurrent")
 	cy.createFile("moved", "concurrent")
 	f.ben.createFile("deleted", "first")

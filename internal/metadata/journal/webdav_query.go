@@ -149,19 +149,24 @@ func (v *view) findChangedBackupSource(file *entry, device string) string {
 }
 
 // describeDisplacedEntry selects a former occupant of path that device has removed without having seen it, and that no other device
-// has changed since. The candidates are the last one that was no directory, and otherwise the last of all.
+// has changed since. The candidates are the last one that device removed and that was no directory, and otherwise the last of all.
+// It looks past maxAuthorLookups files that other devices have removed, as they do in concurrent saves.
 func (v *view) describeDisplacedEntry(path, device string, isSampled bool, answer *journalpb.WebDAVAnswer) {
 	search := occupantSearch{view: v, remainingFormerLinks: math.MaxInt}
+	skippedCount := 0
 	search.yield = func(occupant *entry) bool {
 		removalSeq := search.interval.end
 		if removalSeq > v.seq || occupant.isDirectory() && answer.HasFormerOccupant {
 			return true
 		}
 		answer.HasFormerOccupant = true
+		if v.getJournalEntry(removalSeq).GetDevice() != device {
+			skippedCount++
+			return occupant.isDirectory() || skippedCount < maxAuthorLookups
+		}
 		current := v.getNode(occupant.FileId)
 		isDisplaced := !current.GetIsPurged() && (current.GetRevision() < removalSeq || current.GetDevice() == device) &&
-			!v.withSeq(removalSeq-1).isTreeSeen(occupant.node, device, isSampled) && (occupant.isDirectory() || !v.isRevisionSeen(current, device)) &&
-			v.getJournalEntry(removalSeq).GetDevice() == device
+			!v.withSeq(removalSeq-1).isTreeSeen(occupant.node, device, isSampled) && (occupant.isDirectory() || !v.isRevisionSeen(current, device))
 		if isDisplaced {
 			answer.DisplacedEntry, answer.DisplacedSeq, answer.MovedEntry = encodeFileInfo(occupant), removalSeq-1, nil
 			if moved := v.findByID(occupant.FileId); moved != nil {
