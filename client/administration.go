@@ -15,7 +15,7 @@ import (
 type NamespaceQuery struct {
 	// Text is a part of the name, in any case, or the ID.
 	Text string
-	// Member is a user with a role of their own.
+	// Member is a user with a role of their own or through a group.
 	Member    string
 	Limit     int
 	PageToken string
