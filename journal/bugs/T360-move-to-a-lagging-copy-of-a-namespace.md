@@ -1,4 +1,4 @@
-# T360 to T364: a move to a lagging or restarted copy of a namespace deletes the file
+# T360 to T365: a move to a lagging or restarted copy of a namespace deletes the file
 
 **Found by** an independent test of the fix for [T246](T246-move-between-two-copies-of-a-namespace.md), with 14 kinds of move under 6 conditions of the two clients.
 
@@ -9,6 +9,7 @@
 | T360 | The destination was offline or suspended, and had not received the moved version | A new entry was never flagged as overwritten. An edited one lost the flag when the engine found that it equals the server's version. An engine that did not know the file ID answered that the file was not overwritten |
 | T361 | The destination restarted before the source asked it | Loading a node changed its synced entry from none, which cleared the flag |
 | T362 | The program did not preserve the mtime, as with `cp` and `rm` | The commit of the new mtime cleared the flag |
+| T365 | The source was started with `--confirm`, as after many moved files were held as a mass deletion | That flag skipped the search. It now only overrides the wait for a destination |
 
 **Fix.** The flag no longer follows the synced entry. The scanner sets it for every entry that an application writes, and only a commit of new bytes or an installation clears it.
 An engine answers `not_received` for a file that it has not installed. The source then asks the server which file is at the candidate's path, and cancels the deletion if that is the deleted file and has the same size.

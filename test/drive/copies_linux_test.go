@@ -22,9 +22,9 @@ type syncedCopy struct {
 	stop  func()
 }
 
-func (d *device) startSyncedCopy(name string) syncedCopy {
+func (d *device) startSyncedCopy(name string, flags ...string) syncedCopy {
 	path := filepath.Join(d.home, name)
-	process := d.newCommand("sync", d.namespace.String(), path)
+	process := d.newCommand(append([]string{"sync", d.namespace.String(), path}, flags...)...)
 	require.NoError(d.t, process.Start())
 	d.t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
 	testcluster.WaitUntil(d.t, "sync is running", func() bool { return ipc.IsListening(path) })
@@ -126,7 +126,7 @@ func testMovesToLaggingCopy(t *testing.T, ana, ben *device) {
 	ana.runShell(`cd ~/source; mv edited adopted restarted ~/synced; rm deleted`)
 	ana.startSyncedCopy("synced").stop()
 	ana.startSyncedCopy("synced")
-	ana.startSyncedCopy("source")
+	ana.startSyncedCopy("source", "--confirm") // It confirms only the deletion of "deleted" (T365).
 	files = map[string]string{"edited": "333", "adopted": "333", "created": "22", "restarted": "1", "other/unreceived": "33"}
 	require.Equal(t, files, ben.readRemoteFiles())
 }

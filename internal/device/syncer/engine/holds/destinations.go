@@ -77,7 +77,7 @@ func (pendingMoveError) Unwrap() error { return staging.ErrInUse }
 // RequestSearch returns workqueue.ErrPostponed until the other directories have been searched for the locally deleted ones among nodes.
 func (t *DestinationTracker) RequestSearch(nodes []*tree.Node) (err error) {
 	for _, node := range nodes {
-		if t.FindDestinations == nil || !node.IsDeletedLocally() || t.Holds.isConfirmed(node) && t.IsStartConfirmed {
+		if t.FindDestinations == nil || !node.IsDeletedLocally() {
 			continue
 		}
 		if t.searches[node] == nil {
@@ -102,6 +102,7 @@ func (t *DestinationTracker) CheckDeletable(root *tree.Node) error {
 	for _, node := range nodes {
 		switch search := t.searches[node]; {
 		case search == nil || search.isConfirmed || search.Path == "":
+		case t.IsStartConfirmed && t.Holds.isConfirmed(node): // The search has still canceled the deletions with IsSameEntry.
 		case search.IsPending:
 			return pendingMoveError(fmt.Sprintf("%q was moved to %q, and the server keeps it until that is saved", node.GetPath(tree.Remote), search.Path))
 		default:
