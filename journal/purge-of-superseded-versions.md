@@ -47,3 +47,4 @@ a version whose successor was lost in the restore is current again, and is kept,
 | The replay into a backup from before the finalization gave up a second before the cluster finalized itself | It waits for version 4. It does not delay serving, because the finalization needs every node |
 | Each command reads all open conflicts. A purge of 20,000 versions took 2.4 s with none, 5.0 s with 5,000 and 52 s with 50,000, where a save waited for 2.0 s (single runs on a busy machine) | A limit of 20,000. A reverse index of conflicts would remove it, but needs a migration |
 | After a purge and garbage collection, a backup that lacks the replacing save has a current version without blocks | Inherent, because those bytes were erased on request. Reads gave `block_lost`, `fsck` named the files, and devices kept their copies and uploaded them |
+| A save, a purge and garbage collection during `backup run` gave a point that `backup verify` called whole, although its current files had no content | The run exports the metadata again, and keeps its packs. It compares the lists of purges, because comparing a cutoff with its start time would trust clocks |

@@ -43,6 +43,8 @@ type Backup struct {
 
 	repository *Repository
 	index      indexWriter
+	// versionPurges is the result of the last listVersionPurges.
+	versionPurges map[block.Hash]bool
 	// mutex guards manifest and purgedBlocks while blocks are copied.
 	mutex        sync.Mutex
 	manifest     manifest
@@ -56,7 +58,11 @@ func (b *Backup) Run(ctx context.Context) (Summary, error) {
 		return Summary{}, err
 	}
 	// This fails, before anything is written, at a cluster that cannot serve content, or with a token that is not a backup device's.
-	if _, err := b.Source.ListBackupRevocations(ctx, plan.HistoryID); err != nil {
+	revocations, err := b.Source.ListBackupRevocations(ctx, plan.HistoryID)
+	if err != nil {
+		return Summary{}, err
+	}
+	if b.versionPurges, err = listVersionPurges(revocations); err != nil {
 		return Summary{}, err
 	}
 	ctx, unlock, err := b.openRepository(ctx, plan.ClusterID)
@@ -257,6 +263,9 @@ func (b *Backup) copyRevocations(ctx context.Context) error {
 	list, err := b.Source.ListBackupRevocations(ctx, b.manifest.HistoryID)
 	if err != nil {
 		return fmt.Errorf("read the revocations: %w", err)
+	}
+	if err := b.checkVersionPurges(list); err != nil {
+		return err
 	}
 	output := b.repository.newStreamWriter(ctx)
 	if err := json.NewEncoder(output).Encode(list.Revocations); err != nil {

@@ -86,3 +86,23 @@ func TestSupersededPurgeIsRepeatedOnceAnEarlierBackupIsFinalized(t *testing.T) {
 	})
 	requireCurrentContent()
 }
+
+func TestBackupStartsAgainIfItsCurrentVersionsAreSupersededAndPurged(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixtureWithOptions(t, eagerGCOptions), t.Context()
+	host := newBackupHost(t, t.TempDir(), nil)
+	current := f.requireRevision("file", 0, 1, 100_000)
+	summary, err := f.runDelayedBackup(host.location, func() error {
+		current = f.requireRevision("file", current.revision, 2, 100_000)
+		err := f.Admin.PurgeSuperseded(ctx, f.namespace, client.SupersededPurge{}, func(api.FileInfo) {})
+		for cycle := 0; err == nil && cycle < 2; cycle++ {
+			_, err = f.Admin.RunGC(ctx, api.GCRequest{})
+		}
+		return err
+	})
+	require.NoError(t, err)
+	directory := t.TempDir()
+	host.requireExitCode(0, "backup", "extract", host.location, "project", directory)
+	requireExtracted(t, directory, current)
+	require.Zero(t, summary.PurgedBlockCount)
+}
