@@ -17,7 +17,7 @@ import (
 const splitCountSeparator = "."
 
 const (
-	// A backup starts again up to maxPlanCount times because of splits.
+	// A backup starts again up to maxPlanCount times.
 	maxPlanCount = 20
 	// replanDelay lets the map receive the split that a shard has reported.
 	replanDelay = 250 * time.Millisecond
@@ -45,7 +45,7 @@ func GetHistoryID(plan api.BackupPlan) string {
 	return historyID
 }
 
-// RunWithPlan calls run with first, and with a new plan whenever a split has ended the previous one.
+// RunWithPlan calls run with first, and with a new plan whenever it gives api.CodeHistoryMismatch within one history, as after a split.
 func RunWithPlan(ctx context.Context, source Source, first api.BackupPlan, run func(api.BackupPlan) error) error {
 	for plan, planCount := first, 1; ; planCount++ {
 		err := run(plan)
