@@ -44,6 +44,8 @@ type Scanner struct {
 	AddExclusion func(excludedPath string)
 	// GetPresenceTime returns a time, in Unix nanoseconds, at which no entry that is now deleted locally had left.
 	GetPresenceTime func() int64
+	// IsPendingRename reports whether the client gave the entry info its name just before a crash. Rules do not apply to such a name.
+	IsPendingRename func(info localfs.Info) bool
 	// LinkedFiles holds the files that had other hard links when they were last scanned. The caller removes those that are gone.
 	LinkedFiles map[*tree.Node]struct{}
 	// Deselections is updated in place. The caller stores it with the tree.
@@ -96,7 +98,7 @@ func New(filesystem localfs.Filesystem, trees *tree.Tree) *Scanner {
 	scanner := &Scanner{filesystem: filesystem, trees: trees, vanished: map[uint64]*tree.Node{}, problems: map[*tree.Node]map[string]error{}}
 	scanner.OnProgress, scanner.LinkedFiles = func(Result) {}, map[*tree.Node]struct{}{}
 	scanner.GetPresenceTime, scanner.linkCounts = func() int64 { return 0 }, map[uint64]uint32{}
-	scanner.Deselections = Deselections{}
+	scanner.Deselections, scanner.IsPendingRename = Deselections{}, func(localfs.Info) bool { return false }
 	scanner.excludedDescendants, scanner.verifiedMounts = map[uint64][]string{}, map[*tree.Node]mount{}
 	for node := range trees.All() {
 		if node.IsDeletedLocally() {
@@ -284,7 +286,7 @@ func (s *Scanner) scanEntry(parent directory, info localfs.Info, child *tree.Nod
 	if child != nil && child.Remote != nil { // In the middle of a swap, isIgnored may resolve path to the other directory.
 		isIgnored = s.IsIgnored
 	}
-	if !isIgnored(path, isDirectory) || isInTransit(child, info) || s.isIncludedAfterRemoteMove(arrival{parent, info}) {
+	if !isIgnored(path, isDirectory) || isInTransit(child, info) || s.IsPendingRename(info) || s.isIncludedAfterRemoteMove(arrival{parent, info}) {
 		problem = s.validateEntry(path, info)
 	}
 	isSyncable := problem == nil

@@ -371,6 +371,16 @@ func (w *Writer) VacateName(node *tree.Node, destination tree.Location) error {
 	return w.MoveLocal(node, destination)
 }
 
+// IsPendingRename reports whether info is the entry that VacateName has renamed before a crash.
+func (w *Writer) IsPendingRename(info localfs.Info) bool {
+	pending := w.State.PendingRename
+	if pending == nil || pending.Name != info.Name {
+		return false
+	}
+	node := w.Trees.FindByID(pending.NodeID)
+	return node != nil && node.Fingerprint.Identity == info.Identity
+}
+
 // FinishPendingRename follows each scan. After a crash in VacateName, it lets the base follow the entry.
 func (w *Writer) FinishPendingRename() {
 	pending := w.State.PendingRename

@@ -40,6 +40,7 @@ type Observer struct {
 	Holds       *holds.Guard
 	Restoration interface{ RecordReplacedFiles() }
 	Disk        interface {
+		IsPendingRename(info localfs.Info) bool
 		FinishPendingRename()
 		RepairStubs()
 	}
@@ -90,6 +91,7 @@ func (o *Observer) StartRun() {
 	maps.Copy(o.Scanner.Deselections, o.State.Deselections)
 	o.State.Deselections = o.Scanner.Deselections
 	o.Scanner.GetPresenceTime = func() int64 { return o.State.PresenceTime }
+	o.Scanner.IsPendingRename = o.Disk.IsPendingRename
 	o.Scanner.OnDirectory, o.Scanner.OnProgress, o.Scanner.AddExclusion = o.watchDirectory, o.saveScanProgress, o.Selection.AddExclusion
 }
 
