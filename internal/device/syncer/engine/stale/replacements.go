@@ -134,6 +134,7 @@ func (c *Checker) LinkSaveAtReadPath(node *tree.Node) error {
 		}
 		c.Copies.ReportConflictCopy(node, node.Local.Location, conflict.FormerPathNotice)
 		c.Trees.MarkChanged(node)
+	case document.IsBeneath(node): // It gets its file ID only after node, or in the same commit.
 	case node.ReadPath == nil && c.Queue.IsTransient(document): // Only one of two such documents waits.
 		return workqueue.ErrPostponed
 	}
