@@ -49,3 +49,19 @@ func TestHydrationOfAStubThatTheStateLacksIsNoConflict(t *testing.T) {
 	require.Equal(t, snapshot{"cut": "r2", "other": "other"}, w.requireConvergence())
 	simulated.requireCommitsOnlyBy(t, ana)
 }
+
+func TestEditAfterACrashAtAnyMomentOfAHydrationSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	runAtEachOperation(t, func(t *testing.T, schedule func(*device, func())) {
+		w, _, _, ben := startWithDrive(t, 0, snapshot{"pinned": "r1"})
+		ben.setPinned("pinned", true)
+		schedule(ben, nil)
+		w.runFor(time.Second)
+		ben.intercept = nil
+		ben.stopClient()
+		ben.writeFile("pinned", "r2")
+		ben.cutPower(0)
+		ben.startClient()
+		require.Equal(t, snapshot{"pinned": "r2"}, w.requireConvergence())
+	})
+}

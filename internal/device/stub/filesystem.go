@@ -75,6 +75,8 @@ func Open(config Config) (_ *Filesystem, err error) {
 	if f.log, err = openLog(f.Filesystem, config.IsReadOnly); err != nil {
 		return nil, err
 	}
+	// A killed process may have left records that are not durable, and applications now write to the files that it hydrated.
+	_ = f.SyncRecords() // A full volume must still open. The next call repeats the fsync.
 	if err := f.loadKey(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
