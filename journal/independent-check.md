@@ -80,7 +80,9 @@ The longest delivery took 2.8 s, stalls included, so no result depends on their 
 | P6 | 16,782 | Restored revisions and synced files | 559 and 606 |
 | P7 | 74,530 | Audited actions | 10,100 |
 
-The load is about 25 saves a second, with four watchers. It says nothing about P7 near a cluster's capacity.
+Seed 9 then passed too, in 12 min 16 s at a load average of up to 675. One delivery of its `splits` profile took 6.8 s, and 1.0 s without stalls: the test process was stalled for 154 s of that run's 243 s. No other profile had a delivery above 2.0 s.
+
+The load is at most about 25 saves a second, with four watchers. It says nothing about P7 near a cluster's capacity.
 
 The combinations found the bugs, and the profiles alone found none:
 

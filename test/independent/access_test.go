@@ -113,7 +113,14 @@ func (c *cluster) checkAccessByRole(t *testing.T) {
 		nonMember.assertStatuses(t, 404, slices.Concat(reads, listWriteRequests(prefix, owner, nonMember)))
 		require.NotContains(t, string(nonMember.requireStatus(t, 200, "GET", "/v1/namespaces", nil).body), id)
 	}
-	c.admin.assertStatuses(t, 404, reads)
+	// docs/operators/administration.md lets an administrator without a membership list members and locks, and read nothing else here.
+	for _, read := range reads {
+		expected := 404
+		if read.path == prefix+"/members" || read.path == prefix+"/locks" {
+			expected = 200
+		}
+		c.admin.assertStatuses(t, expected, []request{read})
+	}
 
 	owner.requireStatus(t, 204, "DELETE", "/v1/users/"+owner.user+"/devices/"+revoked.id, nil)
 	c.admin.requireStatus(t, 200, "PATCH", "/v1/users/"+disabled.user, object{"is_disabled": true})
