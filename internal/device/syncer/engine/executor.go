@@ -106,6 +106,8 @@ func (e *Engine) finishNode(node *tree.Node) {
 // prepareAction returns an error if action cannot be executed yet.
 func (e *Engine) prepareAction(ctx context.Context, action planner.Action) error {
 	switch action.Kind {
+	case planner.SetBase:
+		return e.verifyNewBase(action.Node, action.Base)
 	case planner.Upload, planner.UploadPackage, planner.Hold, planner.CopyRestored:
 		if err := e.rules.CheckUploadable(ctx, action.ListNodes()); err != nil {
 			return err
@@ -124,6 +126,16 @@ func (e *Engine) prepareAction(ctx context.Context, action planner.Action) error
 		return e.volumes.CheckExclusiveRename(action.Node)
 	}
 	return nil
+}
+
+// verifyNewBase returns localfs.ErrChanged if base takes new data from a local entry that has changed since its scan.
+// The journal is read after the scan, so that change may precede the remote revision, and must not count as based on it.
+func (e *Engine) verifyNewBase(node *tree.Node, base *tree.Entry) error {
+	if base == nil || node.IsDirectory() || node.Local == nil || !node.Local.HasSameData(base.Content) || node.Synced != nil && node.Synced.HasSameData(base.Content) {
+		return nil
+	}
+	_, err := e.volumes.StatNode(node)
+	return err
 }
 
 // executeAction hands action to the component that performs it.
