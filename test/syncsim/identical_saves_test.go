@@ -39,7 +39,10 @@ func TestChangeDuringACommitKeepsAnIdenticalSaveOfAnotherDevice(t *testing.T) {
 		require.True(t, ana.isOffline, "the put is not pending")
 		ben.editFile(current.filePath, "camera")
 		w.runFor(5 * time.Second)
-		ana.runOnceBefore("commit", "", func() { current.change(ana, current.filePath) })
+		ana.runOnceBefore("journal", "", func() {
+			current.change(ana, current.filePath)
+			w.now = w.now.Add(time.Second) // The retry delay of the refused put expires during the request.
+		})
 		ana.isOffline = false
 		ana.engine.ReportReconnection()
 		files := w.requireConvergence()
