@@ -31,8 +31,8 @@ var policies = [...]struct {
 	workclass.Interactive: {1.0 / 2, 1, 32, 64},
 	workclass.Bulk:        {1.0 / 4, 0, 4, 16},
 	workclass.Background:  {1.0 / 8, 0, 1, 4},
-	PriorityRetry:         {1.0 / 8, 1.0 / 2, 2, 8},
-	PriorityHandshake:     {1.0 / 10, 0, 2, 8},
+	PriorityRetry:         {1.0 / 4, 2.0 / 3, 2, 8},
+	PriorityHandshake:     {1.0 / 4, 0, 2, 8},
 }
 
 // semaphore bounds the requests of one priority that use one resource. Namespaces take turns among its waiters.
