@@ -238,3 +238,82 @@ scripts/measure-media --systems tessera,syncthing sync-large sync-small
 | The five metadata nodes; the ten storage nodes, in `peak` | 0.2.0 | 2.8 (2.9) GiB; 644 (650) MiB |
 | An idle storage node (`run idle --storage-nodes 400`) | 0.1.0 | 40.6 (40.7) MiB, of which 25 are the shared executable |
 | A sync client with a million files (`scripts/measure-media sync-million`) | 0.1.0 | 408 to 441 MiB (one run) |
+
+## An aged cluster on 0.2.0
+
+Fourteen VMs: five metadata nodes, five machines with two storage nodes each, and three gateways, all with 4 cores, and one load machine with 8.
+Their traffic passes through tunnels, and their speeds differ by up to a factor of 2. The cluster has 16 shards and 1,024 partitions.
+It was aged with `tessera-bench fill` to **100 million revisions of 32-byte files**, or 30 million blocks per storage node. `metadata.log_retention` was 1 GiB, so that the state fitted the disks.
+The load is `peak --scale 0.2` (1,800 saves/s) from [workers](../docs/contributors/benchmarking.md#several-machines). **Each figure is one run**, and they come from [several builds](aged-cluster.md).
+
+| Work | 0.1.0 | 0.2.0 | Target |
+|---|---|---|---|
+| Empty: save p50; p99; server CPU per save | 38; 92 ms; 4.9 ms | 17; 44 ms; 6.5 ms | |
+| Aged: save p99; CPU per save | 196 ms at 44 million revisions, with two voters behind | 38 to 43 ms in the median second; 8.1 to 8.4 ms just after the fill | 1.2 times the empty cluster; **CPU misses it** |
+| Ingest, revisions/s | 102,000, falling to 29,000; two voters stayed behind, and one disk filled | 140,000 at first; 76,000 to 91,000 from 40 million on, with one dip to 64,000; no snapshot | Within 20%; **missed** |
+| A metadata node returns after 2 minutes * | Not run | Current in 10 s, with no snapshot and no second outside the SLO | A tenth of the time away |
+| An empty metadata node joins, without load | Not run | 14.2 GB at 84 MB/s | 80% of the link or disk; **missed**, bound by CPU |
+| `gc run --quick` * | Not run | 86 s, with no second outside the SLO | |
+| `fsck --quick` *; `cluster backup`; both without load | Not run | 168 s; 269 s | |
+| A storage node is killed and goes `out` | Not run | 1 of the next 457 s was outside the SLO, with a p99 of 257 ms. The disks filled before the repair ended | No such second; **missed** |
+| A storage node's start; memory * | Not run; 0.9 GiB at 13 million blocks | 0.14 s; 156 MiB | |
+| Upgrade from 0.1.0, at 44 million revisions | | Each storage node builds its index in 42 to 64 s | |
+
+\* At 60 million revisions.
+
+## 400 storage nodes for 30 minutes on 0.2.0
+
+**This run missed the SLO and the 5-second delivery bound.** It broke no other guarantee. It is one run, and has not been repeated since the changes that it led to.
+
+The cluster had 400 storage nodes on 67 machines with 2 cores, 20 metadata nodes and 16 gateways with 4 cores, and five load machines.
+It had 64 shards and 4,096 partitions, and was filled with 100 million revisions of 32-byte files in 284 s. The load was `peak --rate-scale 2`.
+The machines were about 70% busy, tunnels included, and their hosts withheld up to 38% of their CPU time.
+
+| Work | Result |
+|---|---|
+| Saves | 17,686 of 17,994 per second were acknowledged, and 333,662 failed. The median took 70 ms |
+| Save p99 | 424 ms in the median second, and 10 s over the whole run. It exceeded 250 ms in 1,556 of 1,800 s |
+| Deliveries | p99 0.85 s. 1.3 million of 1,700 million were late; the slowest took 66 s |
+| Server CPU per save | Gateway 1.0 ms, metadata 1.8 ms, storage 2.2 ms |
+| A storage machine with its full share, 5.2 million blocks and 7.7 GiB, is destroyed | Healthy after 120 s, with no failed save. Two more machines were lost later, so the disks do not confirm the repair |
+| A metadata node returns after 3 minutes | No snapshot; current after about 60 s |
+| `gc run --quick` over 127 million blocks | 64 s. It reported every partition as deferred to the next cycle |
+| Read back | 24,576 revisions after the fill and 100,126 after the load, all intact |
+
+Nearly all failures fell into four periods of up to two minutes, each on the devices of one load machine. Throughout the run, busy gateways sent their devices to each other.
+
+A cluster with 65 metadata nodes was filled to 650 million revisions. Its ingest fell from 740,000 to 400,000 revisions/s as compaction grew. **No load was measured at that size, or at a billion.**
+
+## 400 storage nodes on 0.1.0
+
+The cluster had 400 storage nodes on 40 machines, 20 metadata nodes, 24 gateways and 16 load machines. No run broke a guarantee.
+
+| Saves/s | Fault | Save p99, ms | Slowest delivery, s |
+|--:|---|--:|--:|
+| 9,000 | A storage machine is lost | 98 (101) | 0.6 |
+| 18,000 | A storage machine is lost | 126 (130) | 2.6 |
+| 31,500 | None | 230 (232); a later repetition had 494 | |
+| 36,000 | None | 428 (one run), outside the SLO | |
+
+**The lost machine held only 0.2 to 0.3 GB**, so these runs show failover, not a long repair. The highest rate is 54 to 64% of linear from a cluster a quarter of the size.
+Offered 60,000 saves/s, the cluster acknowledged 53,184 per second in one run.
+
+| Other faults at 9,000 saves/s, one run each | Worst second's save p99, ms | Slowest delivery, s |
+|---|--:|--:|
+| A gateway is killed | 102 | 0.3 |
+| The leader of three shards loses power | 659 | 0.8 |
+| A failure domain is cut off for 15 s | 1,770 | 2.5 |
+| Two storage machines with 0.8 GB each are destroyed | 344 | 0.6 |
+| 40 storage nodes join | 356 | 0.6 |
+
+No save failed in those runs. After a power loss of every server, the last device caught up 3.3 and 3.9 s after the restart, in two runs with nearly empty stores.
+When all devices reconnected at once, they missed the SLO with a p99 of 811 and 1,114 ms, and devices that stayed connected met it.
+
+Servers were VMs with 4 cores and 16 GiB, and ten storage nodes shared one 8 GiB disk. Traffic passed through user-space tunnels with a round trip of 3 ms, which with the kernel took over half of the CPU time.
+
+```sh
+tessera init cluster --storage-nodes 400 --partitions 4096 --shards 64 --set repair.out_delay=5s
+tessera-bench worker workloads/peak.json --cluster cluster.json --index INDEX --count 31 --start-at START --seed START \
+  --scale 1 --rate-scale 2 --read-back-fraction 0.2 --result result-INDEX.json    # once for each worker
+tessera-bench merge result-*.json --report report.json
+```

@@ -150,3 +150,55 @@ The host withheld some time in the first run of 37af2ca3. No request failed.
 
 1. While 60,000 devices reconnect, which resource delays the saves of those that stayed connected (T190)? On one machine the devices' own handshakes take half of the cores, so it cannot tell.
 2. Does the cluster hold 18,000 saves/s for 5 minutes over 100 million revisions, through renders, a split and the loss of a site? One machine's disk allows 9,800 saves/s.
+
+## The final design
+
+One allocation of the same machines ran everything below, and used 415 core-hours. Its steal varied from minute to minute, so only adjacent runs compare.
+
+### Mass reconnection (T190)
+
+I expected the backlog's load on the storage machines to delay the connected devices. The gateways' counters for each second showed something else: in the second of the storm, they asked 380 devices to move, and only 800 had stayed connected.
+Diversion picks devices that make requests, and rebalancing picks channels older than 20 s. In a storm, both are exactly the devices that stayed. Each then waited behind 40,000 handshakes, and yielded as a new channel.
+
+One run each of `reconnect`, in this order. The hosts became more crowded after the second.
+
+| Version | Devices moved in the storm | p99 of connected devices, ms | Failed requests |
+|---|--:|--:|--:|
+| eda55bef | 380 | 1,278 | 0 |
+| Retries are limited by the storage nodes' latency above its baseline, times 4 | 358 | 1,483 | 0 |
+| No diversion in a storm | 245 | 1,835 | 0 |
+| That, and the limit on retries times 8 (026281eb, rejected) | 313 | 2,589 | 0 |
+| Neither diversion nor rebalancing in a storm (76bb25f0, chosen) | 2 | 655 | 0 |
+| 247be6d | 91 | 5,014 | 5,006 |
+
+Two more runs were void, because my script started the first before every node had its files. The limit on retries lengthened the backlog and did not lower the storage nodes' latency; its signal omits hedged writes, which are the slow ones.
+The shorter target delays that changed nothing earlier are the commit "Let handshakes and retries give way at a shorter delay", which the next one reverts.
+
+**The gain is not confirmed by alternating runs.** On one machine, where the devices' handshakes starve everything, three pairs gave 1.5, 0.5 and 2.8 s against 0.9, 2.1 and 1.3 s for 247be6d. T190 stays open.
+
+### Where the time goes
+
+81436c82, with the runs of [Performance](../docs/operators/performance.md#separate-machines). Times are the median and the p99 in ms. Shares are percentages of the storage machines' cores.
+
+| | 9,000/s, three runs | 18,000/s | 27,000/s | Three sites, 9,000/s |
+|---|---|---|---|---|
+| A save | 47, 41, 33; 254, 184, 148 | 59; 270 | 166; 4,981 | 86; 1,901 |
+| Storing blocks | 13, 11, 10; 147, 98, 75 | 20; 167 | 57; 456 | 28; 420 |
+| The commit | 17, 18, 14; 89, 90, 83 | 22; 112 | 36; 177 | 36; 308 |
+| Tessera | 26, 22, 20 | 36 | 43 | 24 |
+| The tunnel and other kernel work | 16, 14, 14 | 22 | 27 | 14 |
+| Waiting for the disk | 5, 5, 5 | 5 | 4 | 4 |
+| Steal | 13, 13, 10 | 12 | 12 | 16 |
+| Idle | 40, 46, 51 | 25 | 15 | 42 |
+
+The limits are unchanged: the tail follows the starved machines, and the storage machines' cost per small write caps the rate. The 1,150 late deliveries at 27,000 saves/s and the 705 after the site was cut off are not explained in detail. In the second case, the examples are devices that were leaving a gateway of the lost site.
+
+### Two failed attempts at 100 million revisions
+
+1. **18,000 saves/s for 300 s on three sites,** on 76bb25f0, with renders, a split and a site cut off from about second 157. My script ended the workers 45 s after the load, before they had written their results, so only the servers' counters remain.
+   Before the loss, storage machines were 82% busy, and blocks took 87 ms on average. After it they took 200 to 1,100 ms, and gateways deferred 1,000 to 7,000 requests a second. That clearly misses the SLO.
+   `repair.out_delay=5s` was a mistake here, because it let repair start under the load. A status call 50 s after the loss got no answer from the control group, whose third remaining voter had 40% steal.
+2. **9,000 saves/s for 150 s,** on 81436c82. A storage machine was lost during the fill, the workers' setup took up to 170 s where I had allowed 90, and they began with a backlog of up to 77 s. 49,450 requests failed, and 134 deliveries took up to 6.1 s.
+   With the site and that machine gone, the cluster acknowledged about 9,000 saves/s. Why the setup was slow is unknown.
+
+The split took 15 s in the first attempt, 4 s in the second and 2.5 s on the empty cluster. Both fills read back all 30,720 sampled revisions.
