@@ -84,6 +84,8 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 			unlocated = append(unlocated, departure)
 		} else if err != nil || !other.isCommitted(ctx, known.entryPath, info, false) {
 			addArrival(departure, known, other.isPending(known.entryPath, info))
+		} else { // The arrival may be a false match, found while another copy did not answer whether it has an overwrite.
+			unlocated = append(unlocated, departure)
 		}
 	}
 	if len(unlocated) == 0 {
