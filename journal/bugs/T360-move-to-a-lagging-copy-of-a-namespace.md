@@ -1,4 +1,4 @@
-# T360 to T365: a move to a lagging or restarted copy of a namespace deletes the file
+# T360 to T367: a move to a lagging or restarted copy of a namespace deletes the file
 
 **Found by** an independent test of the fix for [T246](T246-move-between-two-copies-of-a-namespace.md), with 14 kinds of move under 6 conditions of the two clients.
 
@@ -10,11 +10,14 @@
 | T361 | The destination restarted before the source asked it | Loading a node changed its synced entry from none, which cleared the flag |
 | T362 | The program did not preserve the mtime, as with `cp` and `rm` | The commit of the new mtime cleared the flag |
 | T365 | The source was started with `--confirm`, as after many moved files were held as a mass deletion | That flag skipped the search. It now only overrides the wait for a destination |
+| T366 | The source was offline, and the moved file had an unsent save | The destination committed the save, which cleared its flag, and the source took that revision for its base before it deleted the file. A source whose own flag is still set now also accepts the answer `committed` |
+| T367 | The destination did not answer the first search | An unrelated entry that matched held the deletion, and its commit released it without another search. The source now searches again. Why the entry matched was not determined |
 
 **Fix.** The flag no longer follows the synced entry. The scanner sets it for every entry that an application writes, and only a commit of new bytes or an installation clears it.
 An engine answers `not_received` for a file that it has not installed. The source then asks the server which file is at the candidate's path, and cancels the deletion if that is the deleted file and has the same size.
 
-**Test.** `TestDrive/MovesToLaggingCopy`, and `TestDrive/MovesBetweenCopies` for T362.
+**Test.** `TestDrive/MovesToLaggingCopy`, and `TestDrive/MovesBetweenCopies` for T362, and `TestDrive/MoveOfUnsentSave` for T366. T367 has no test.
+T366 and T367 came from runs of 40 random moves with outages and kills. Ten runs lost 11 files before both fixes, 5 with that of T367 alone, and none with both.
 
 **Cost.** A file that sync found on disk and did not have to upload, as in a directory that was copied from another disk, counts as overwritten, and so does one that got only a new mtime. If its ctime is later than the other copy's last full scan, its first deletion there is canceled.
 

@@ -3,6 +3,7 @@ package drive
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -129,4 +130,21 @@ func testMovesToLaggingCopy(t *testing.T, ana, ben *device) {
 	ana.startSyncedCopy("source", "--confirm") // It confirms only the deletion of "deleted" (T365).
 	files = map[string]string{"edited": "333", "adopted": "333", "created": "22", "restarted": "1", "other/unreceived": "33"}
 	require.Equal(t, files, ben.readRemoteFiles())
+}
+
+// testMoveOfUnsentSave moves a save that the offline source has not committed, so that the destination commits it (T366).
+func testMoveOfUnsentSave(t *testing.T, ana, ben *device) {
+	ana.startDrive()
+	ana.writeFile("cut", "1")
+	ana.waitUntilSynced()
+	ana.prepareCommand = func(command *exec.Cmd) { command.Env = append(command.Env, "TESSERA_URL="+ana.cluster.Gateways[0]) }
+	synced := ana.startSyncedCopy("synced") // It stays connected.
+	ana.disconnect()
+	ana.writeFile("cut", "22")
+	testcluster.WaitUntil(t, "the drive has scanned the save", func() bool { return ana.getStatus().PendingCount > 0 })
+	ana.runShell(`sleep 1; mv cut ~/synced`) // The delay lets the drive hash the save. The result must not depend on it.
+	synced.waitUntilSynced()
+	ana.link.setConnected(true)
+	ana.waitUntilSynced()
+	require.Equal(t, map[string]string{"cut": "22"}, ben.readRemoteFiles())
 }

@@ -20,6 +20,7 @@ var moveScenarios = map[string]scenario{
 	"MovesWithSyncProcess":    testMovesWithSyncProcess,
 	"MovesBetweenCopies":      testMovesBetweenCopies,
 	"MovesToLaggingCopy":      testMovesToLaggingCopy,
+	"MoveOfUnsentSave":        testMoveOfUnsentSave,
 }
 
 // waitForHeldMove fails if the client of directory commits the deletion of name.

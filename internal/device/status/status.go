@@ -68,9 +68,11 @@ type Notice struct {
 type OverwriteState string
 
 // The values of OverwriteState. NotReceived means that no local entry is known to correspond to the file.
+// Committed means that an application has written it, and that the engine has committed those bytes.
 const (
 	Overwritten    OverwriteState = "overwritten"
 	NotOverwritten OverwriteState = "not_overwritten"
+	Committed      OverwriteState = "committed"
 	NotReceived    OverwriteState = "not_received"
 )
 

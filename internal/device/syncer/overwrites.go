@@ -38,7 +38,7 @@ func (d *otherDirectory) addOverwrites(ctx context.Context, rootPath string, can
 		states, err := requestOverwrites(ctx, rootPath, fileIDs)
 		for _, fileID := range fileIDs {
 			for _, candidate := range candidates[fileID] {
-				isOverwritten, isUnknown := states[fileID] == status.Overwritten, err != nil
+				isOverwritten, isUnknown := states[fileID] == status.Overwritten || states[fileID] == status.Committed && candidate.departure.WasUnsent, err != nil
 				if states[fileID] == status.NotReceived && candidate.info.Placeholder == nil {
 					// The engine has not installed the file, so an application has written whatever is at its path.
 					file, _ := d.findRemoteEntry(ctx, candidate.entryPath)

@@ -44,6 +44,8 @@ func (e *Engine) FindOverwrites(fileIDs []api.FileID) (map[api.FileID]status.Ove
 			states[fileID] = status.NotReceived
 		case node.Local != nil && node.HasFlag(tree.Overwritten):
 			states[fileID] = status.Overwritten
+		case node.Local != nil && node.HasFlag(tree.AuthoredHere):
+			states[fileID] = status.Committed
 		default:
 			states[fileID] = status.NotOverwritten
 		}

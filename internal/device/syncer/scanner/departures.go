@@ -17,8 +17,10 @@ type Departure struct {
 	FileID api.FileID
 	Name   string
 	// Stamp is zero unless the entry is a file.
-	Stamp   Stamp
-	mountID uint64
+	Stamp Stamp
+	// WasUnsent means that an application wrote the file, and that this engine committed no bytes for that.
+	WasUnsent bool
+	mountID   uint64
 	// isOnDemand means that the entry was in the backing directory of a drive.
 	isOnDemand bool
 	// linkCount is 0 if the entry left before the first scan.
@@ -61,7 +63,7 @@ func (s *Scanner) DescribeDeparture(node *tree.Node) Departure {
 	}
 	departure.mountID, departure.isOnDemand = s.verifiedMounts[volume].id, s.Stubs != nil
 	if node.Kind == localfs.KindFile {
-		departure.Stamp = Stamp{node.Synced.Size, node.Synced.ModifiedTime}
+		departure.Stamp, departure.WasUnsent = Stamp{node.Synced.Size, node.Synced.ModifiedTime}, node.HasFlag(tree.Overwritten)
 	}
 	return departure
 }
