@@ -212,6 +212,9 @@ func (w *Writer) MoveLocal(node *tree.Node, destination tree.Location) error {
 	if err := w.removeExcludedDescendants(node); err != nil {
 		return err
 	}
+	if node.IsMoved(tree.Remote) { // A save since the journal entry of the move has replaced the record of that departure.
+		w.Predecessors.RecordDeparture(node)
+	}
 	if err := w.renameEntry(node, destination); errors.Is(err, syscall.EXDEV) {
 		w.Accesses.RecordReadPaths(node, node.GetPath(tree.Local))
 		return w.splitSubtree(node, true)
