@@ -195,5 +195,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [0.2.0 against the release and the baseline on one machine](one-machine-comparison.md). **Superseded** by [cost-of-the-fixes](cost-of-the-fixes.md).
 - [The aged cluster on separate machines](aged-cluster.md)
 - [Figures of earlier versions](earlier-figures.md)
+- [94647ade against 0.2.0 on one machine](final-figures.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)
 - [What marks, checksums and the version gate cost the servers](cost-of-the-mechanisms.md)
