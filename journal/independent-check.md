@@ -465,3 +465,11 @@ That looked like data loss. All were in earlier revisions of conflict copies, wh
 
 By hand, these worked as documented: the demo from a fresh clone; conflicts, locks, case clashes, an edit during a move, held deletions and undeletion;
 the deployment on five machines; every runbook procedure; backup and restore; and the Debian package outside a checkout.
+
+## After the last fixes
+
+Seed 11 found no violation of P1 to P7 in nine profiles, but `announcements` failed: during the client crashes, files that two devices had deleted returned on those devices (T421).
+The likely cause, from reading the code, is the protection of moves between two copies of a namespace. All clients shared one temporary directory, so each took the others for copies on its own computer.
+A client that is killed between installing a file and recording it cannot tell that file from one that an application moved there, and in doubt the deletion is canceled. The opposite choice deletes a moved file.
+
+The devices of this test stand for separate computers, so each now has a temporary directory of its own. No assertion changed. `-one-computer` restores the earlier arrangement, and the bug stays open.

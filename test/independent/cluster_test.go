@@ -123,7 +123,12 @@ func (c *cluster) waitUntilReady(t *testing.T, nodes []*node) {
 
 // buildEnvironment returns the variables with which the CLI uses token and keeps its state in home.
 func (c *cluster) buildEnvironment(home, token string, gateways []string) []string {
-	return []string{"HOME=" + home, "XDG_CONFIG_HOME=" + home, "XDG_STATE_HOME=" + home, backupPasswordEntry,
+	// Clients that share a temporary directory find each other, and treat their directories as copies on one computer.
+	temporaryDirectory := home
+	if *isOneComputer {
+		temporaryDirectory = os.TempDir()
+	}
+	return []string{"HOME=" + home, "XDG_CONFIG_HOME=" + home, "XDG_STATE_HOME=" + home, "TMPDIR=" + temporaryDirectory, backupPasswordEntry,
 		"TESSERA_URL=" + strings.Join(gateways, ","), "TESSERA_TOKEN=" + token, "TESSERA_CA_FILE=" + c.CAFile}
 }
 
