@@ -85,7 +85,7 @@ func runProfile(t *testing.T, selected profile, pathPrefix string, result *summa
 	require.NoError(t, err)
 	defer logFile.Close()
 	arguments := slices.Concat([]string{os.Args[0], "-test.v", "-test.run", "UnderFaults", "-binary", *binaryPath, "-summary", pathPrefix + ".json",
-		"-seed", fmt.Sprint(*seed), "-aged-revisions", "500", "-max-fault-duration", "7s"}, selected.arguments, flag.Args())
+		"-seed", fmt.Sprint(*seed), fmt.Sprint("-one-computer=", *isOneComputer), "-aged-revisions", "500", "-max-fault-duration", "7s"}, selected.arguments, flag.Args())
 	if os.Getuid() == 0 { // A private mount namespace releases the drives of a run that is killed.
 		arguments = append([]string{"unshare", "--mount"}, arguments...)
 	}
