@@ -6,7 +6,7 @@ const (
 	// BaseClusterVersion is the version of a cluster that records none.
 	BaseClusterVersion = 3
 	// LatestClusterVersion is the highest version that this release supports, and that of a new cluster.
-	LatestClusterVersion = 4
+	LatestClusterVersion = 5
 )
 
 // CheckClusterVersion returns a CodeUpgradePending problem that names feature if currentVersion is below requiredVersion.

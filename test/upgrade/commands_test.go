@@ -105,7 +105,7 @@ func (s commandSession) changeFiles() {
 	}
 	// The outcome of a repeated purge depends on the cluster version.
 	_, err = s.administrator.Purge(s.ctx, s.namespace, s.getPath("secret"))
-	require.Equal(s.t, s.isFinalized, err == nil, "%v", err)
+	require.Equal(s.t, s.clusterVersion >= 4, err == nil, "%v", err)
 }
 
 func (s commandSession) saveConflicts() {
@@ -126,7 +126,7 @@ func (s commandSession) saveConflicts() {
 
 	// Marks are a feature of version 4.
 	_, err = s.owner.Apply(s.ctx, s.namespace, api.Operation{Op: api.OpPut, FileID: file.FileID, BaseRevision: file.Revision, SupersededRevision: file.Revision})
-	if s.isFinalized {
+	if s.clusterVersion >= api.MarksClusterVersion {
 		require.NoError(s.t, err)
 	} else {
 		require.Contains(s.t, []api.Code{api.CodeUpgradePending, api.CodeInvalidRequest}, api.GetCode(err), "%v", err)

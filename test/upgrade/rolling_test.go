@@ -39,13 +39,17 @@ type fixture struct {
 	// saveMutex is locked exclusively to pause the continuous saves.
 	saveMutex                                     sync.RWMutex
 	roundCount, restartCount, ungatedRefusalCount int
-	isFinalized                                   bool
+	// previousVersion is the highest cluster version of previousRelease, and clusterVersion that of the running cluster.
+	previousVersion, clusterVersion uint32
 }
 
-func startPreviousCluster(t *testing.T) *fixture {
-	f := &fixture{t: t, previousRelease: testcluster.BuildPreviousRelease(t), currentRelease: testcluster.BuildReleaseCommand(t, "tessera")}
+func startPreviousCluster(t *testing.T, previousRelease string, previousVersion uint32) *fixture {
+	f := &fixture{
+		t: t, previousRelease: previousRelease, currentRelease: testcluster.BuildReleaseCommand(t, "tessera"),
+		previousVersion: previousVersion, clusterVersion: previousVersion,
+	}
 	f.Cluster = testcluster.Start(t, localcluster.Options{
-		Executable: f.previousRelease, ClusterVersion: api.BaseClusterVersion, StorageNodeCount: 4, GatewayCount: 2, ShardCount: shardCount, PartitionCount: 16,
+		Executable: f.previousRelease, ClusterVersion: previousVersion, StorageNodeCount: 4, GatewayCount: 2, ShardCount: shardCount, PartitionCount: 16,
 		Settings: map[string]string{"purge.enabled": "true", "block.size": fmt.Sprint(blockSize), "metadata.hash_interval": "1s"},
 	})
 	f.Executable = f.currentRelease
@@ -85,7 +89,9 @@ func (f *fixture) rollMetadataNodes(release string) {
 		f.restartNode(member, release)
 		if index < len(members)-1 {
 			f.runCommands(f.Gateways[index])
-			f.sendUngatedCommands()
+			if f.clusterVersion < api.MarksClusterVersion {
+				f.sendUngatedCommands()
+			}
 			f.runJobs()
 		}
 		if index == 0 { // The node receives snapshots from the other release.
@@ -151,7 +157,7 @@ func (f *fixture) startNewHistory() {
 }
 
 // requireMarkers checks the format version of every data directory.
-func (f *fixture) requireMarkers(version int) {
+func (f *fixture) requireMarkers(version uint32) {
 	for _, member := range f.Nodes {
 		paths, err := filepath.Glob(filepath.Join(member.DataDirectory, "identity+*"))
 		require.NoError(f.t, err)
@@ -183,7 +189,7 @@ func (f *fixture) finalizeUpgrade() {
 	require.NoError(f.t, json.Unmarshal([]byte(result.Stdout), &version))
 	require.EqualValues(f.t, api.LatestClusterVersion, version.Current)
 	require.Contains(f.t, f.RunCLI(f.AdminToken, "audit").Stdout, "cluster.finalize")
-	f.isFinalized = true
+	f.clusterVersion = version.Current
 }
 
 // requirePreviousReleaseExits starts member with the previous release, and then again with this one.
@@ -196,17 +202,33 @@ func (f *fixture) requirePreviousReleaseExits(member *localcluster.Node, expecte
 }
 
 func TestClusterRollsForwardBackAndForwardUnderLoad(t *testing.T) {
-	f := startPreviousCluster(t)
+	t.Parallel()
+	startPreviousCluster(t, testcluster.BuildPreviousRelease(t), api.LatestClusterVersion-1).rollForwardBackAndForward()
+}
+
+func TestClusterOfTheBaseVersionRollsForwardBackAndForwardUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := startPreviousCluster(t, testcluster.BuildBaseRelease(t), api.BaseClusterVersion)
+	f.rollForwardBackAndForward()
+	require.NotZero(t, f.ungatedRefusalCount)
+}
+
+func (f *fixture) rollForwardBackAndForward() {
+	t := f.t
 	stopAndCheckSaves, exchangeFiles := f.startSaves(), f.startPreviousClients()
 	f.runCommands(f.Gateways[0])
 	f.startNewHistory()
-	require.Contains(t, f.RunCLI(f.AdminToken, "cluster", "finalize").Stderr, "upgrade every node")
+	if result := f.RunCLI(f.AdminToken, "cluster", "finalize"); f.previousVersion == api.BaseClusterVersion {
+		require.Contains(t, result.Stderr, "upgrade every node")
+	} else { // A gateway of the previous release finalizes only its own version.
+		require.Contains(t, result.Stdout, fmt.Sprint("is at version ", f.previousVersion))
+	}
 
 	f.rollCluster(f.currentRelease)
 	require.Contains(t, f.RunCLI(f.AdminToken, "cluster", "status").Stdout, "wait for `tessera cluster finalize`")
 	f.runJobs()
 	exchangeFiles()
-	f.requireMarkers(api.BaseClusterVersion)
+	f.requireMarkers(f.previousVersion)
 
 	f.rollCluster(f.previousRelease)
 	f.runJobs()
@@ -220,20 +242,19 @@ func TestClusterRollsForwardBackAndForwardUnderLoad(t *testing.T) {
 	f.startNewHistory()
 	require.Contains(t, f.RunCLI(f.AdminToken, "cluster", "finalize").Stderr, "storage-0, storage-1, storage-2, storage-3")
 	f.rollNodes(node.RoleStorage, f.currentRelease)
-	f.requireMarkers(api.BaseClusterVersion)
-	require.NotZero(t, f.ungatedRefusalCount)
+	f.requireMarkers(f.previousVersion)
 
 	f.finalizeUpgrade()
 	f.requireMarkers(api.LatestClusterVersion)
 	f.runCommands(f.Gateways[1])
 	for _, nodeID := range []string{"metadata-0", "storage-1"} {
 		require.NoError(t, f.FindNode(nodeID).Kill())
-		f.requirePreviousReleaseExits(f.FindNode(nodeID), "this release reads up to version 3")
+		f.requirePreviousReleaseExits(f.FindNode(nodeID), fmt.Sprint("this release reads up to version ", f.previousVersion))
 	}
 	gateway := f.FindNode("gateway-0")
 	require.NoError(t, gateway.Wipe())
 	require.NoError(t, os.Mkdir(gateway.DataDirectory, 0o700))
-	f.requirePreviousReleaseExits(gateway, "the cluster was finalized at version 4")
+	f.requirePreviousReleaseExits(gateway, fmt.Sprint("the cluster was finalized at version ", api.LatestClusterVersion))
 	f.runJobs()
 	exchangeFiles()
 	stopAndCheckSaves()

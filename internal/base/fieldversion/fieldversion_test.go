@@ -51,9 +51,13 @@ func TestLaterFieldsAreFoundAndHidden(t *testing.T) {
 
 // A field that fills a gap between released numbers would pass for a released one.
 func TestNewFieldsHaveHigherNumbersThanReleasedOnes(t *testing.T) {
-	const fieldCountOfVersion3 = 259
-	fieldCount := 0
-	for name, highestNumber := range getReleased()[3] {
+	for version, expectedFieldCount := range map[uint32]int{3: 259, 4: 396} {
+		require.Equal(t, expectedFieldCount, countReleasedFields(t, version), "version %d", version)
+	}
+}
+
+func countReleasedFields(t *testing.T, version uint32) (fieldCount int) {
+	for name, highestNumber := range getReleased()[version] {
 		message, err := protoregistry.GlobalTypes.FindMessageByName(name)
 		require.NoError(t, err)
 		for number := range highestNumber + 1 {
@@ -62,7 +66,7 @@ func TestNewFieldsHaveHigherNumbersThanReleasedOnes(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, fieldCountOfVersion3, fieldCount)
+	return fieldCount
 }
 
 func FuzzFindLaterEncodedField(f *testing.F) {
