@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
 
 // callUntilCanceled returns the result of call, or an error when ctx ends. Opening, reading or writing
@@ -49,7 +53,23 @@ func (f unchangedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f unchangedFile) checkContent() error {
 	current, err := f.file.Stat()
 	if err == nil && (current.Size() != f.initial.Size() || !current.ModTime().Equal(f.initial.ModTime()) || getChangeTime(current) != getChangeTime(f.initial)) {
-		return fmt.Errorf("%s changed during the upload; repeat the command when it is complete", f.file.Name())
+		return f.newChangeError()
 	}
 	return err
+}
+
+// checkWholeFile is checkContent that also applies guard, which may be nil.
+func (f unchangedFile) checkWholeFile(guard *localfs.ReadGuard) (err error) {
+	if guard != nil {
+		if err = guard.CheckContent(); errors.Is(err, localfs.ErrChanged) {
+			err = f.newChangeError()
+		} else if errors.Is(err, localfs.ErrExceedsSize) {
+			err = fmt.Errorf("%s %w", f.file.Name(), err)
+		}
+	}
+	return cmp.Or(f.checkContent(), err)
+}
+
+func (f unchangedFile) newChangeError() error {
+	return fmt.Errorf("%s changed during the upload; repeat the command when it is complete", f.file.Name())
 }

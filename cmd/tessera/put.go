@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
 
 func init() {
@@ -64,10 +65,18 @@ func putFile(ctx context.Context, localPath string, target remote, baseRevision 
 	if isNamedFile {
 		save.Attributes = api.Attributes{ModifiedTime: info.ModTime(), IsExecutable: info.Mode()&0o100 != 0}
 	}
+	var guard *localfs.ReadGuard
+	if info.Mode().IsRegular() && info.Size() > 0 { // Files of /proc and of some FUSE volumes have content but report 0.
+		opened, err := localfs.NewReadGuard(file, info.Size())
+		if err != nil {
+			return result, err
+		}
+		guard = &opened
+	}
 	switch {
 	case info.IsDir():
 		return result, fmt.Errorf("%s is a directory; upload it with \"tessera import\"", localPath)
-	case isNamedFile && info.Size() > 0: // Files of /proc and of some FUSE volumes have content but report 0.
+	case isNamedFile && guard != nil:
 		save.Source, save.Size = unchangedFile{file, info}, info.Size()
 	default:
 		// A retry reads the content again, which a pipe does not allow.
@@ -87,7 +96,7 @@ func putFile(ctx context.Context, localPath string, target remote, baseRevision 
 		}
 	}
 	if info.Mode().IsRegular() {
-		save.CheckSource = unchangedFile{file, info}.checkContent
+		save.CheckSource = func() error { return unchangedFile{file, info}.checkWholeFile(guard) }
 	}
 	if save.KeepLogs, err = hasMatchingLog(ctx, target, localPath); err != nil {
 		return result, err

@@ -29,7 +29,7 @@ type member struct {
 	base        api.FileResult
 	isUnchanged bool
 
-	// checksum is set for a manifest, once the file has been read.
+	// checksum is set for a manifest, once the whole file has been read without an error.
 	checksum []byte
 	// These are set during a commit. The blocks of a small file travel with it.
 	list    block.List
@@ -81,6 +81,11 @@ func (r *run) readPrefix(filePath string, size int64) ([]byte, error) {
 // checkUnchanged fails unless the entry of current is as it was listed.
 func (r *run) checkUnchanged(current *member) error {
 	_, err := localfs.StatExpected(r.Source, current.localPath, current.info.Fingerprint())
+	return convertSourceError(err)
+}
+
+// convertSourceError marks err, which may be nil, as an error of one entry.
+func convertSourceError(err error) error {
 	if errors.Is(err, localfs.ErrChanged) {
 		return errSourceChanged
 	} else if err != nil {
@@ -104,15 +109,25 @@ func (r *run) readMember(ctx context.Context, current *member, read func(source 
 		return cmp.Or(r.checkUnchanged(current), error(entryError{err}))
 	}
 	defer file.Close()
+	guard, err := localfs.NewReadGuard(file, current.info.Size)
+	if err != nil {
+		return entryError{err}
+	}
 	var checksumReader errgroup.Group
-	if r.Manifest != nil && current.checksum == nil {
+	checksum := current.checksum
+	if r.Manifest != nil && checksum == nil {
 		checksumReader.Go(func() (err error) {
-			current.checksum, err = computeChecksum(ctx, sourceReader{file}, current.info.Size)
+			checksum, err = computeChecksum(ctx, sourceReader{file}, current.info.Size)
 			return err
 		})
 	}
-	err = cmp.Or(read(sourceReader{file}), checksumReader.Wait())
-	return cmp.Or(r.checkUnchanged(current), err)
+	if err = cmp.Or(read(sourceReader{file}), checksumReader.Wait()); err == nil {
+		err = convertSourceError(guard.CheckContent())
+	}
+	if err = cmp.Or(r.checkUnchanged(current), err); err == nil {
+		current.checksum = checksum
+	}
+	return err
 }
 
 func computeChecksum(ctx context.Context, source io.ReaderAt, size int64) ([]byte, error) {
@@ -127,6 +142,7 @@ func computeChecksum(ctx context.Context, source io.ReaderAt, size int64) ([]byt
 }
 
 // compareMember reports whether entry, which may be zero, has the bytes of current. Times and modes do not count.
+// It uploads the blocks of an equal entry that the server has lost.
 func (r *run) compareMember(ctx context.Context, current *member, entry api.FileInfo) (isEqual bool, err error) {
 	switch {
 	case !current.mayEqual(entry):
@@ -142,6 +158,9 @@ func (r *run) compareMember(ctx context.Context, current *member, entry api.File
 		list, err := r.Client.GetBlockList(ctx, r.Namespace, entry)
 		if err == nil {
 			isEqual, err = list.Matches(ctx, io.NewSectionReader(source, 0, current.info.Size))
+		}
+		if err == nil && isEqual {
+			err = r.uploadLostBlocks(ctx, entry, list, source)
 		}
 		return err
 	})

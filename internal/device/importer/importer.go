@@ -5,6 +5,7 @@
 //	walk.go      lists both sides of a directory, and groups its entries into documents
 //	plan.go      decides for a document: stored, new, update or conflict copy
 //	content.go   reads, compares and uploads one file
+//	losses.go    uploads the blocks that the server has lost
 //	batch.go     collects documents into batches
 //	commit.go    commits a batch, and each document atomically
 //	ledger.go    the revisions that Config.IsUpdate may replace
@@ -89,6 +90,8 @@ type run struct {
 	startSeq api.Seq
 	rules    ignore.Rules
 	ledger   *ledger
+	// lostRanges is the result of listLostRanges at the start.
+	lostRanges map[api.FileID][]api.LostRange
 	// largeFileSlots has an element for each large file that is being read.
 	largeFileSlots chan struct{}
 
@@ -150,6 +153,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if r.lostRanges, err = r.listLostRanges(ctx); err != nil {
+		return err
+	}
 	r.ledger, err = openLedger(r.LedgerDirectory, r.historyID, r.Namespace, r.IsUpdate)
 	return err
 }
@@ -166,7 +172,7 @@ func (r *run) loadRules() (ignore.Rules, error) {
 		if info.Size > ignore.MaxFileBytes {
 			return ignore.Rules{}, fmt.Errorf("has %d bytes, and the limit is %d", info.Size, ignore.MaxFileBytes)
 		}
-		if patterns, err = r.readPrefix(ignore.FileName, info.Size); err != nil {
+		if patterns, err = r.readPrefix(ignore.FileName, ignore.MaxFileBytes); err != nil {
 			return ignore.Rules{}, err
 		}
 	}

@@ -40,19 +40,18 @@ func (r *run) planDocument(ctx context.Context, current *document) error {
 	if current.hasCollision {
 		name = names.FormatSpellingAlias(name)
 	}
-	occupant, isOccupied := parent.children[api.FoldName(name)]
-	candidates := parent.copies[api.FoldName(names.RemoveConflictLabels(name))]
-	if isOccupied {
-		candidates = append([]api.FileInfo{occupant}, candidates...)
-	}
-	for _, candidate := range candidates {
-		if isStored, err := r.isStoredAs(ctx, current, candidate); isStored || err != nil {
-			current.plan = plan{action: keep, remoteName: path.Base(candidate.Path)}
+	if occupant, isOccupied := parent.children[api.FoldName(name)]; isOccupied {
+		if isPlanned, err := r.planKeep(ctx, current, occupant); isPlanned || err != nil {
 			return err
 		}
+		if r.IsUpdate {
+			if isPlanned, err := r.planUpdate(ctx, current, occupant); isPlanned || err != nil {
+				return err
+			}
+		}
 	}
-	if isOccupied && r.IsUpdate {
-		if isPlanned, err := r.planUpdate(ctx, current, occupant); isPlanned || err != nil {
+	for _, candidate := range parent.listOwnCopies(name) {
+		if isPlanned, err := r.planKeep(ctx, current, candidate); isPlanned || err != nil {
 			return err
 		}
 	}
@@ -62,6 +61,23 @@ func (r *run) planDocument(ctx context.Context, current *document) error {
 		current.conflictOf = parent.children[api.FoldName(current.name)].FileID
 	}
 	return nil
+}
+
+// planKeep fails to plan unless the document at root on the server is equal to current.
+func (r *run) planKeep(ctx context.Context, current *document, root api.FileInfo) (isPlanned bool, err error) {
+	if isPlanned, err = r.isStoredAs(ctx, current, root); isPlanned {
+		current.plan = plan{action: keep, remoteName: path.Base(root.Path)}
+	}
+	return isPlanned, err
+}
+
+// listOwnCopies returns the entries that may be conflict copies of the local entry called name. It omits those that stand for another local entry.
+func (d *directory) listOwnCopies(name string) []api.FileInfo {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(d.copies[api.FoldName(names.RemoveConflictLabels(name))]), func(candidate api.FileInfo) bool {
+		return d.reservedNames[api.FoldName(path.Base(candidate.Path))]
+	})
 }
 
 // listRelatedNames returns the other names in the group of a file called name, such as those of its logs.

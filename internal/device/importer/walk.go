@@ -173,7 +173,9 @@ func (r *run) filterEntries(directoryPath string, entries []localfs.Info, isRepo
 }
 
 func validateEntry(entryPath string, info localfs.Info) error {
-	if info.Kind == localfs.KindSpecial {
+	if info.IsUnreadable() {
+		return localfs.ErrUnreadableEntry
+	} else if info.Kind == localfs.KindSpecial {
 		return errors.New("sockets, pipes and devices are not imported")
 	}
 	return api.ValidatePath(entryPath)
@@ -185,7 +187,7 @@ func (r *run) isIgnored(entryPath string, info localfs.Info, isReported bool) bo
 		return false
 	}
 	if ownerPath := path.Join(path.Dir(entryPath), strings.TrimPrefix(info.Name, "._")); names.IsAppleDouble(entryPath) && info.Kind == localfs.KindFile && !r.rules.IsIgnored(ownerPath, false) {
-		if header, err := r.readPrefix(entryPath, min(info.Size, names.AppleDoubleHeaderSize)); err != nil || !names.LacksResourceFork(header) {
+		if header, err := r.readPrefix(entryPath, names.AppleDoubleHeaderSize); err != nil || !names.LacksResourceFork(header) {
 			return false
 		}
 	}

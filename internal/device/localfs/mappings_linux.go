@@ -9,8 +9,12 @@ import (
 // HidesMappedWrites is true on volumes without writeback. There a read fault maps a page writable, so a later write causes no fault.
 func (l *linuxRoot) HidesMappedWrites(directoryPath string) bool {
 	stat, err := l.statVolume(directoryPath)
-	volumeType := uint32(stat.Type)
-	return err == nil && (volumeType == unix.TMPFS_MAGIC || volumeType == unix.RAMFS_MAGIC || volumeType == unix.HUGETLBFS_MAGIC)
+	return err == nil && lacksWriteback(stat)
+}
+
+func lacksWriteback(volume unix.Statfs_t) bool {
+	volumeType := uint32(volume.Type)
+	return volumeType == unix.TMPFS_MAGIC || volumeType == unix.RAMFS_MAGIC || volumeType == unix.HUGETLBFS_MAGIC
 }
 
 // MayHaveHiddenWriter is true for a file of another user, on which this process cannot take

@@ -174,23 +174,6 @@ func (p *portableRoot) ReadDirectory(directoryPath string) ([]Info, error) {
 	return statEntries(directory, func(name string) (Info, error) { return p.statEntry(JoinPath(directoryPath, name)) })
 }
 
-// statEntries lists directory, and skips the entries that are removed meanwhile.
-func statEntries(directory *os.File, statEntry func(name string) (Info, error)) ([]Info, error) {
-	entryNames, err := directory.Readdirnames(-1)
-	if err != nil {
-		return nil, err
-	}
-	entries := make([]Info, 0, len(entryNames))
-	for _, name := range entryNames {
-		if info, err := statEntry(name); err == nil {
-			entries = append(entries, info)
-		} else if !IsAbsent(err) {
-			return nil, err
-		}
-	}
-	return entries, nil
-}
-
 func (p *portableRoot) ReadLink(linkPath string) (string, error) {
 	if err := p.checkAncestors(linkPath); err != nil {
 		return "", err

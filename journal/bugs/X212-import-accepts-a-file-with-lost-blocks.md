@@ -1,0 +1,13 @@
+# X212: A repeated import accepted a file whose blocks were lost
+
+**Found by** an independent test of import.
+
+**How it showed.** It said "on the server already" for a file that `fsck` had recorded as lost.
+
+**Cause.** The comparison used only hashes.
+
+**Fix.** If the cluster has lost blocks, the import lists those of the namespace, and uploads them from each equal file.
+
+**Test.** `TestImportUploadsLostBlocks`.
+
+**Cost.** One more request for each import.
