@@ -41,11 +41,14 @@ type RestoreChange struct {
 	operations []api.Operation
 	// sourceID is the entry that a RestoreUndelete recreates. It is 0 if the server has already chosen between a restore and a copy.
 	sourceID api.FileID
+	// isInOversizedPackage means that the changes of its package exceed one commit.
+	isInOversizedPackage bool
 }
 
 // RestorePlan is the preview of a restore.
 type RestorePlan struct {
 	// Changes starts with the deletions, so that an entry moved within the tree is undeleted at its old path with its file ID.
+	// The changes of one package, or of a database and its log, are adjacent, and Apply commits them together.
 	Changes []RestoreChange `json:"changes"`
 	// Locks are those of other users that prevent changes.
 	Locks []api.Lock `json:"locks"`
@@ -263,7 +266,9 @@ func (p *RestorePlan) Apply(ctx context.Context) (TreeResult, error) {
 		return TreeResult{}, err
 	}
 	run := restoreRun{plan: p}
-	for batch := range slices.Chunk(p.Changes, treeBatchLength) {
+	for remaining := p.Changes; len(remaining) > 0; {
+		batch := remaining[:findBatchEnd(remaining, treeBatchLength)]
+		remaining = remaining[len(batch):]
 		if err := run.commitBatch(ctx, slices.Clone(batch)); err != nil {
 			return run.result, run.describeOutcome(err, "", len(p.Changes))
 		}
@@ -311,6 +316,9 @@ func (r *restoreRun) commitBatch(ctx context.Context, batch []RestoreChange) err
 			return nil
 		}
 		if half := len(batch) / 2; api.GetCode(err) == api.CodeTooLarge && half > 0 {
+			if end := findBatchEnd(batch, half); end < len(batch) {
+				half = end
+			}
 			if err := r.commitBatch(ctx, batch[:half]); err != nil {
 				return err
 			}
@@ -322,8 +330,11 @@ func (r *restoreRun) commitBatch(ctx context.Context, batch []RestoreChange) err
 		}
 		refusedIndex := changeIndexes[*problem.OperationIndex]
 		if problem.Code != api.CodeConflict || !batch[refusedIndex].convertUndeleteToCopy() {
-			r.skips = append(r.skips, fmt.Errorf("skipped %q: %w", batch[refusedIndex].Path, problem))
-			batch = slices.Delete(batch, refusedIndex, refusedIndex+1)
+			start, end := findDocument(batch, refusedIndex) // The other changes alone would mix two versions.
+			for _, skipped := range batch[start:end] {
+				r.skips = append(r.skips, fmt.Errorf("skipped %q: %w", skipped.Path, problem))
+			}
+			batch = slices.Delete(batch, start, end)
 			continue
 		}
 		for index := refusedIndex; retryCount >= maxMovedEntryRetries && index < len(batch); index++ {

@@ -53,24 +53,32 @@ func (j *RestoreJob) Plan(ctx context.Context) (*RestorePlan, error) { return j.
 func (j *RestoreJob) buildPlan(ctx context.Context, maxChangeCount int) (*RestorePlan, error) {
 	plan := new(j.template)
 	var restorations []RestoreChange
-	err := j.listChanges(ctx, plan, func(change RestoreChange) error {
+	grouper := documentGrouper{visit: func(changes documentChanges) error {
 		switch {
-		case len(plan.Changes)+len(restorations) == maxChangeCount:
+		case maxChangeCount >= 0 && len(plan.Changes)+len(restorations)+len(changes) > maxChangeCount:
 			return errStopListing
-		case change.Action == RestoreDelete:
-			plan.Changes = append(plan.Changes, change)
+		case changes.hasAction(RestoreRevert) || changes.hasAction(RestoreUndelete):
+			restorations = append(restorations, changes...)
 		default:
-			restorations = append(restorations, change)
+			plan.Changes = append(plan.Changes, changes...)
 		}
 		return nil
-	})
-	if err != nil {
+	}}
+	if err := j.listDocuments(ctx, plan, &grouper); err != nil {
 		return nil, err
 	}
 	if plan.Changes = append(plan.Changes, restorations...); len(plan.Changes) == 0 && j.explainEmptyPlan != nil {
 		return nil, j.explainEmptyPlan(plan)
 	}
 	return plan, plan.updateLocks(ctx)
+}
+
+// listDocuments passes all changes through grouper.
+func (j *RestoreJob) listDocuments(ctx context.Context, plan *RestorePlan, grouper *documentGrouper) error {
+	if err := j.listChanges(ctx, plan, grouper.addChange); err != nil {
+		return err
+	}
+	return grouper.finish()
 }
 
 // Run has the effect of Plan followed by RestorePlan.Apply. It commits a large restore while it lists the changes, in bounded memory.
@@ -121,12 +129,14 @@ func (j *RestoreJob) streamChanges(ctx context.Context) (RestoreResult, error) {
 				return listContext.Err()
 			}
 		}
-		if err := j.listInCommitOrder(listContext, plan, func(change RestoreChange) (err error) {
-			changeCounts[change.Action]++
-			if listedCount.Add(1); len(batch) == treeBatchLength {
+		if err := j.listInCommitOrder(listContext, plan, func(changes documentChanges) (err error) {
+			for _, change := range changes {
+				changeCounts[change.Action]++
+			}
+			if listedCount.Add(int64(len(changes))); len(batch) > 0 && len(batch)+len(changes) > treeBatchLength {
 				err = sendBatch()
 			}
-			batch = append(batch, change)
+			batch = append(batch, changes...)
 			return err
 		}); err != nil {
 			return err
@@ -151,27 +161,37 @@ func (j *RestoreJob) streamChanges(ctx context.Context) (RestoreResult, error) {
 	return result, run.describeOutcome(err, "at least ", int(listedCount.Load()))
 }
 
-// listInCommitOrder lists the undeletions last, so that an entry moved within the tree gets its file ID back.
-func (j *RestoreJob) listInCommitOrder(ctx context.Context, plan *RestorePlan, visit changeVisitor) error {
+// listInCommitOrder lists the documents with undeletions last, so that an entry moved within the tree gets its file ID back.
+func (j *RestoreJob) listInCommitOrder(ctx context.Context, plan *RestorePlan, visit func(documentChanges) error) error {
 	hasUndeletions := j.explainEmptyPlan != nil
 	if !hasUndeletions {
-		err := j.listExistingEntries(ctx, func(change RestoreChange) error {
-			if change.Action == RestoreUndelete {
-				hasUndeletions = true
-				return nil
+		firstPass, grouper := new(j.template), &documentGrouper{}
+		grouper.visit = func(changes documentChanges) error {
+			if !changes.hasAction(RestoreUndelete) {
+				return visit(changes)
 			}
-			return visit(change)
+			hasUndeletions = true
+			return nil
+		}
+		err := j.listChanges(ctx, firstPass, func(change RestoreChange) error {
+			if err := grouper.addChange(change); err != nil || change.Action != RestoreUndelete || !firstPass.trees.target.isExhausted || !grouper.hasOnlyUndeletions() {
+				return err
+			}
+			return errStopListing
 		})
+		if err == nil || errors.Is(err, errStopListing) {
+			err = grouper.finish()
+		}
 		if err != nil || !hasUndeletions {
 			return err
 		}
 	}
-	return j.listChanges(ctx, plan, func(change RestoreChange) error {
-		if change.Action != RestoreUndelete {
+	return j.listDocuments(ctx, plan, &documentGrouper{visit: func(changes documentChanges) error {
+		if !changes.hasAction(RestoreUndelete) {
 			return nil
 		}
-		return visit(change)
-	})
+		return visit(changes)
+	}})
 }
 
 // listExistingEntries is listChanges that ends at the first undeletion after the last entry of the current tree.

@@ -66,6 +66,15 @@ func selectMarks(conflicts []api.Conflict, selectedPath string, revision api.Seq
 	return marks
 }
 
+// selectOwnMarks returns the marks of the documents in which deviceID has saved a marked file.
+func selectOwnMarks(marks []api.Conflict, deviceID string) []api.Conflict {
+	isOwnDocument := map[string]bool{}
+	for _, mark := range marks {
+		isOwnDocument[mark.Document] = isOwnDocument[mark.Document] || mark.Copy.Device == deviceID
+	}
+	return slices.DeleteFunc(marks, func(mark api.Conflict) bool { return !isOwnDocument[mark.Document] })
+}
+
 // compareVersions returns 0 for two marks that name one version of one document.
 func compareVersions(left, right api.Conflict) int {
 	return cmp.Or(cmp.Compare(left.Document, right.Document), cmp.Compare(left.SupersededSeq, right.SupersededSeq))

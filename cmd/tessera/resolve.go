@@ -86,6 +86,14 @@ func runResolve(command *cobra.Command, sdk *client.Client, argument, keptVersio
 		return err
 	}
 	marks := selectMarks(conflicts, target.path, revision)
+	isWholeNamespace := target.path == "" && keptVersion == keepSuperseded && revision == 0
+	if _, _, localError := convertLocalPath(argument); isWholeNamespace && localError == nil { // It undoes a backup that was restored on this device.
+		identity, err := sdk.GetIdentity(command.Context())
+		if err != nil {
+			return err
+		}
+		marks, isWholeNamespace = selectOwnMarks(marks, identity.Device), false
+	}
 	copies := slices.DeleteFunc(conflicts, isMark)
 	hasCopy := slices.ContainsFunc(copies, func(conflict api.Conflict) bool {
 		return slices.Contains([]string{api.FoldName(conflict.Copy.Path), api.FoldName(conflict.Original.Path)}, api.FoldName(target.path))
@@ -93,7 +101,7 @@ func runResolve(command *cobra.Command, sdk *client.Client, argument, keptVersio
 	switch needsMark := keptVersion == keepCurrent || keptVersion == keepSuperseded || revision != 0; {
 	case needsMark && len(marks) == 0:
 		return fmt.Errorf("%q has no such superseded revision; name one that \"tessera conflicts\" lists", target.path)
-	case target.path == "" && keptVersion == keepSuperseded && revision == 0:
+	case isWholeNamespace:
 		return newUsageError("--keep %s needs a file or directory, and %q is a whole namespace", keepSuperseded, argument)
 	case !needsMark && (hasCopy || len(marks) == 0):
 		return resolveConflictCopy(command, sdk, target, copies, keptVersion)

@@ -29,7 +29,7 @@ A restore adds revisions and erases none, so it can be undone by another restore
 Entries created in a restored directory after that time are deleted.
 If another user has locked an affected file, or a needed version is purged, nothing is changed.
 If an undeletion leaves out an entry because another version exists, the exit status is 3.
-Repeat an interrupted command to complete it.`,
+Repeat an interrupted command to complete it. If --time was a duration, pass the --revision that it printed instead.`,
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -39,6 +39,13 @@ Repeat an interrupted command to complete it.`,
 			return explainNotDeleted(err)
 		}
 		ctx, seq := showTreeProgress(command.Context(), "restoring"), job.GetPastSeq()
+		_, durationError := parseDuration(timeText)
+		isRelative := durationError == nil && !isDryRun
+		if isRelative {
+			if err := recordRestore(target, timeText, seq); err != nil {
+				return err
+			}
+		}
 		var result client.RestoreResult
 		if isLimited := command.Flags().Changed("device"); isDryRun || isLimited {
 			var plan *client.RestorePlan
@@ -55,9 +62,12 @@ Repeat an interrupted command to complete it.`,
 		} else {
 			result, err = job.Run(ctx)
 		}
-		if err != nil {
+		if err != nil && isRelative {
+			return fmt.Errorf("%w\nTo repeat it, pass --revision %d in place of --time", err, seq)
+		} else if err != nil {
 			return explainNotDeleted(err)
 		}
+		removeRestoreRecord(target)
 		if result.EarlierDeletionCount > 0 {
 			fmt.Fprintf(os.Stderr, "Files or whole directories that were deleted from it earlier are left out: %d. \"tessera ls --deleted\" lists them, and --time returns to a state that had them.\n",
 				result.EarlierDeletionCount)

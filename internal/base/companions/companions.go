@@ -2,6 +2,7 @@
 package companions
 
 import (
+	"path"
 	"strings"
 )
 
@@ -20,6 +21,15 @@ func GetPrimaryName(name string) string {
 		}
 	}
 	return name
+}
+
+// GetPrimaryPath returns the path of the file that the file at filePath accompanies, or filePath if there is none.
+func GetPrimaryPath(filePath string) string {
+	directoryPath, name := path.Split(filePath)
+	if primaryName := GetPrimaryName(name); primaryName != name {
+		return directoryPath + primaryName
+	}
+	return filePath
 }
 
 // ListCompanionNames returns the names of the sibling files that are valid only with the file primaryName.

@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r.transfers = &transfer.Manager{Server: monitoredServer{config.Client, config.OnProgress, cancel}, Namespace: config.Snapshot.Namespace, Filesystem: target.root}
-	if config.Snapshot.Root.Kind == api.KindDirectory && names.IsPackage(filepath.Base(config.Directory)) {
+	if config.Snapshot.Root.Kind == api.KindDirectory && (names.IsPackage(filepath.Base(config.Directory)) || names.IsPackage(path.Base(config.Snapshot.Root.Path))) {
 		if err := r.checkPackage(ctx, entry{FileInfo: config.Snapshot.Root, localPath: "."}); err != nil {
 			return r.result, err
 		}
