@@ -123,9 +123,10 @@ REPOSITORY is created. After an interruption, repeat the command: it keeps the b
 The token must be a backup device's. An administrator gets one from "tessera device create NAME --backup".`,
 		Args: cobra.ExactArgs(1),
 		RunE: withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+			isBucket := strings.HasPrefix(arguments[0], "s3://")
 			if retention < 0 {
 				return newUsageError("--object-lock is %s, expected a positive duration", retention)
-			} else if retention > 0 && !strings.HasPrefix(arguments[0], "s3://") {
+			} else if retention > 0 && !isBucket {
 				return newUsageError("--object-lock needs a repository in S3, and %s is a directory", arguments[0])
 			}
 			store, password, err := openStore(arguments[0])
@@ -133,6 +134,11 @@ The token must be a backup device's. An administrator gets one from "tessera dev
 				return err
 			}
 			job := &repository.Backup{Source: sdk, Store: store, Password: password, ParallelCount: options.parallelCount, Retention: retention}
+			if !isBucket {
+				if job.CreationError, err = checkBackupVolume(arguments[0]); err != nil {
+					return fmt.Errorf("backup to %s: %w", arguments[0], err)
+				}
+			}
 			stopReports := startProgressReports(command.Context(), "Backing up", &job.Progress)
 			summary, err := job.Run(command.Context())
 			if stopReports(); job.HasCreatedRepository {

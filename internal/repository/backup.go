@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,12 +38,16 @@ type Backup struct {
 	ParallelCount int
 	// Retention, unless it is 0, is the time for which Object Lock keeps every object that the point needs.
 	Retention time.Duration
-	Progress  Progress
+	// CreationError, unless it is nil, is returned instead of creating a repository.
+	CreationError error
+	Progress      Progress
 	// HasCreatedRepository is set by Run.
 	HasCreatedRepository bool
 
 	repository *Repository
 	index      indexWriter
+	// expectedPacks has the sizes of the packs that the point may use.
+	expectedPacks *externalsort.Sorter
 	// versionPurges is the result of the last listVersionPurges.
 	versionPurges map[block.Hash]bool
 	// mutex guards manifest and purgedBlocks while blocks are copied.
@@ -80,7 +85,7 @@ func (b *Backup) Run(ctx context.Context) (Summary, error) {
 func (b *Backup) openRepository(ctx context.Context, clusterID string) (lockContext context.Context, unlock func(), err error) {
 	openExisting := func() (err error) {
 		if b.repository, err = Open(ctx, b.Store, b.Password); errors.Is(err, ErrNotFound) {
-			return checkIsEmpty(ctx, b.Store)
+			return cmp.Or(checkIsEmpty(ctx, b.Store), b.CreationError)
 		} else if err == nil && b.repository.ClusterID != clusterID {
 			return fmt.Errorf("the repository belongs to cluster %s, and the gateway to cluster %s", b.repository.ClusterID, clusterID)
 		}
@@ -118,6 +123,8 @@ func (b *Backup) writePoint(ctx context.Context, plan api.BackupPlan) error {
 	b.manifest = manifest{Summary: Summary{ClusterID: plan.ClusterID, HistoryID: backup.GetHistoryID(plan), StartTime: plan.StartTime}, Groups: make([]stream, plan.GroupCount)}
 	var missingSorter externalsort.Sorter
 	defer missingSorter.Close()
+	b.expectedPacks = new(externalsort.Sorter)
+	defer b.expectedPacks.Close()
 	if err := b.findMissingBlocks(ctx, plan, &missingSorter); err != nil {
 		return err
 	}
@@ -192,7 +199,7 @@ func (b *Backup) listUsableLocations(ctx context.Context, locations *externalsor
 				return err
 			}
 		}
-		return addPackLocations(locations, stored)
+		return errors.Join(addPackSize(b.expectedPacks, stored.id, stored.getSize()), addPackLocations(locations, stored))
 	})
 }
 
@@ -245,7 +252,7 @@ func (b *Backup) copyPack(ctx context.Context, refs block.List, buffer []byte) e
 		if err := b.repository.putBytes(ctx, builder.getName(), builder.finishPack()); err != nil {
 			return err
 		}
-		if err := b.index.addPack(ctx, builder.pack); err != nil {
+		if err := errors.Join(addPackSize(b.expectedPacks, builder.id, builder.getSize()), b.index.addPack(ctx, builder.pack)); err != nil {
 			return err
 		}
 	}
@@ -276,17 +283,19 @@ func (b *Backup) copyRevocations(ctx context.Context) error {
 }
 
 func (b *Backup) writeManifest(ctx context.Context) error {
-	var parts []string
-	for _, stored := range append([]stream{b.manifest.Revocations, b.manifest.PurgedBlocks}, b.manifest.Groups...) {
-		for _, part := range stored {
-			parts, b.manifest.MetadataBytes = append(parts, part.Name), b.manifest.MetadataBytes+part.Size
-		}
+	parts := slices.Concat(b.manifest.Revocations, b.manifest.PurgedBlocks, slices.Concat(b.manifest.Groups...))
+	var partNames []string
+	for _, part := range parts {
+		partNames, b.manifest.MetadataBytes = append(partNames, part.Name), b.manifest.MetadataBytes+part.Size
 	}
 	// The point reuses objects whose retention may end before its own.
 	if err := b.retainObjects(ctx, keyDirectory, packDirectory, indexDirectory); err != nil {
 		return err
 	}
-	if err := b.retainNames(ctx, parts...); err != nil {
+	if err := b.retainNames(ctx, partNames...); err != nil {
+		return err
+	}
+	if err := cmp.Or(b.repository.confirmPacks(ctx, b.expectedPacks), b.repository.confirmParts(ctx, parts), b.repository.confirmKeys(ctx)); err != nil {
 		return err
 	}
 	entries, err := b.repository.listPointEntries(ctx)
@@ -299,5 +308,5 @@ func (b *Backup) writeManifest(ctx context.Context) error {
 	if err := b.repository.putJSON(ctx, name, b.manifest); err != nil {
 		return err
 	}
-	return b.retainNames(ctx, name)
+	return cmp.Or(b.repository.confirmManifest(ctx, b.manifest.ID), b.retainNames(ctx, name))
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,12 +52,7 @@ func (r *Repository) scanPacks(ctx context.Context, damage *damageSet, visit fun
 	var listedSorter, indexedSorter externalsort.Sorter
 	defer listedSorter.Close()
 	defer indexedSorter.Close()
-	if err := r.visitObjects(ctx, packDirectory, func(id objectID, stored object) error {
-		return listedSorter.Add(id[:], binary.BigEndian.AppendUint64(nil, uint64(stored.Size)))
-	}); err != nil {
-		return err
-	}
-	listed, err := listedSorter.Finish(ctx)
+	listed, err := r.listPackSizes(ctx, &listedSorter)
 	if err != nil {
 		return err
 	}
@@ -69,7 +63,7 @@ func (r *Repository) scanPacks(ctx context.Context, damage *damageSet, visit fun
 			return listed.Err()
 		}
 		state := packIndexed
-		if size := int64(binary.BigEndian.Uint64(encodedSize)); size != entry.getSize() {
+		if size := parsePackSize(encodedSize); size != entry.getSize() {
 			state = packResized
 			damage.add(&DamageError{entry.getName(), fmt.Errorf("it has %d bytes, expected %d", size, entry.getSize())})
 		}
@@ -89,7 +83,7 @@ func (r *Repository) scanPacks(ctx context.Context, damage *damageSet, visit fun
 	tasks, taskContext = r.newTaskGroup(ctx)
 	matcher := newKeyMatcher(indexed)
 	for key, value := range listed.Scan(nil, nil) {
-		if id, size := objectID(key), int64(binary.BigEndian.Uint64(value)); len(matcher.findValues(key)) == 0 && taskContext.Err() == nil {
+		if id, size := objectID(key), parsePackSize(value); len(matcher.findValues(key)) == 0 && taskContext.Err() == nil {
 			tasks.Go(func() error {
 				found, err := r.readTrailer(taskContext, id, size)
 				if err != nil {

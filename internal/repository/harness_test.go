@@ -119,6 +119,8 @@ func (s *memoryStore) Retain(_ context.Context, name string, _ time.Time) error 
 	return nil
 }
 
+func (s *memoryStore) Close() {}
+
 func (s *memoryStore) listNames(directory string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.objects)), func(name string) bool { return !strings.HasPrefix(name, directory) })
 }

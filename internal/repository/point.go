@@ -156,6 +156,9 @@ func (r *Repository) ListPoints(ctx context.Context) (summaries []Summary, damag
 		slices.DeleteFunc(readErrors, func(err error) bool { return err == nil }), err
 }
 
+// CloseStore releases the store of the point's repository, which cannot be read afterwards.
+func (p *Point) CloseStore() { p.repository.store.Close() }
+
 // GetGroupCount counts the shards and the control group, which is group 0.
 func (p *Point) GetGroupCount() int { return len(p.Groups) }
 

@@ -10,7 +10,7 @@
 // Invariants:
 //  1. An object is written once, under a random name, and never deleted. A crash, a full target or
 //     a concurrent writer therefore cannot change an earlier restore point.
-//  2. A manifest is written last, once each block that its metadata references is in a pack or is recorded as purged.
+//  2. A manifest is written last, once each block that its metadata references is in a listed pack or is recorded as purged.
 //  3. Memory does not depend on the number of blocks or packs: their lists are sorted on disk, and merged.
 //
 // docs/contributors/backup-repository.md has the byte layouts.

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -23,23 +25,59 @@ const (
 	// stagingName is the directory of unfinished objects.
 	stagingName    = ".tessera-staging"
 	listPageLength = 1024
+	// maxDirectoryDepth is that of packs/XX. It ends a listing in a loop of symlinks.
+	maxDirectoryDepth = 2
 )
 
-type directoryStore struct{ root string }
+var errRootReplaced = errors.New("the repository's directory was unmounted, moved or replaced during the command")
 
-func (s directoryStore) getPath(name string) string {
+// directoryStore is bound to the directory that it first finds at root. It resolves paths, because an operator
+// may link a part of the repository to another directory, which os.Root would refuse.
+type directoryStore struct {
+	root string
+
+	mutex sync.Mutex
+	// openedRoot keeps the filesystem from giving the identity of that directory to another.
+	openedRoot *os.File
+}
+
+func (s *directoryStore) getPath(name string) string {
 	return filepath.Join(s.root, filepath.FromSlash(name))
 }
 
-func (s directoryStore) Put(ctx context.Context, name string, data []byte) (err error) {
-	if err := ctx.Err(); err != nil {
+// checkRoot fails with errRootReplaced unless root is the directory that the first successful call found.
+func (s *directoryStore) checkRoot() (err error) {
+	s.mutex.Lock()
+	if s.openedRoot == nil {
+		s.openedRoot, err = os.Open(s.root)
+	}
+	opened := s.openedRoot
+	if s.mutex.Unlock(); err != nil {
+		return err
+	}
+	expected, err := opened.Stat()
+	actual, pathError := os.Stat(s.root)
+	if err = cmp.Or(err, pathError); err != nil {
+		return fmt.Errorf("%w: %s", errRootReplaced, err.Error()) // It must not read as an absent object.
+	} else if !os.SameFile(expected, actual) {
+		return errRootReplaced
+	}
+	return nil
+}
+
+func (s *directoryStore) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.openedRoot != nil {
+		_ = s.openedRoot.Close() // It was only read.
+	}
+}
+
+func (s *directoryStore) Put(ctx context.Context, name string, data []byte) (err error) {
+	if err := cmp.Or(ctx.Err(), s.checkRoot()); err != nil {
 		return err
 	}
 	target := s.getPath(name)
-	// Only Lock creates the root, so a volume that is unmounted during a backup does not fill the disk beneath it.
-	if _, err := os.Stat(s.root); err != nil {
-		return err
-	}
 	if err := errors.Join(os.MkdirAll(s.getPath(stagingName), 0o700), atomicfile.CreateDirectory(filepath.Dir(target), 0o700)); err != nil {
 		return err
 	}
@@ -50,17 +88,18 @@ func (s directoryStore) Put(ctx context.Context, name string, data []byte) (err 
 	if _, err = file.Write(data); err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	// After this check the file is in the opened directory, so the rename cannot succeed in another one.
+	if err = errors.Join(err, file.Close(), s.checkRoot()); err == nil {
 		err = os.Rename(file.Name(), target)
 	}
 	if err != nil {
 		_ = os.Remove(file.Name()) // The next Lock removes it otherwise.
 		return err
 	}
-	return atomicfile.SyncDirectory(filepath.Dir(target))
+	return errors.Join(atomicfile.SyncDirectory(filepath.Dir(target)), s.checkRoot())
 }
 
-func (s directoryStore) Create(ctx context.Context, name string, data []byte) error {
+func (s *directoryStore) Create(ctx context.Context, name string, data []byte) error {
 	if _, err := os.Lstat(s.getPath(name)); err == nil {
 		return fs.ErrExist
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -69,7 +108,7 @@ func (s directoryStore) Create(ctx context.Context, name string, data []byte) er
 	return s.Put(ctx, name, data)
 }
 
-func (s directoryStore) Read(ctx context.Context, name string, offset int64, buffer []byte) error {
+func (s *directoryStore) Read(ctx context.Context, name string, offset int64, buffer []byte) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -78,14 +117,27 @@ func (s directoryStore) Read(ctx context.Context, name string, offset int64, buf
 		defer file.Close()
 		_, err = file.ReadAt(buffer, offset)
 	}
+	if err := s.checkRoot(); err != nil {
+		return err
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%w: %s", ErrUnreadable, err.Error()) // No reader may take it for the end of its input.
 	}
 	return err
 }
 
-// List reads a directory in pages, because one may have millions of entries.
-func (s directoryStore) List(ctx context.Context, directory string, visit func(name string, size int64) error) error {
+func (s *directoryStore) List(ctx context.Context, directory string, visit func(name string, size int64) error) error {
+	if err := s.checkRoot(); errors.Is(err, fs.ErrNotExist) {
+		return nil // Lock has yet to create it.
+	} else if err != nil {
+		return err
+	}
+	err := s.listDirectory(ctx, directory, visit)
+	return cmp.Or(s.checkRoot(), err)
+}
+
+// listDirectory reads in pages, because a directory may have millions of entries. It follows symlinks, as Put and Read do.
+func (s *directoryStore) listDirectory(ctx context.Context, directory string, visit func(name string, size int64) error) error {
 	file, err := os.Open(s.getPath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -94,18 +146,12 @@ func (s directoryStore) List(ctx context.Context, directory string, visit func(n
 	}
 	defer file.Close()
 	for ctx.Err() == nil {
-		entries, err := file.Readdir(listPageLength)
+		entryNames, err := file.Readdirnames(listPageLength)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		for index := 0; err == nil && index < len(entries); index++ {
-			switch name := path.Join(directory, entries[index].Name()); {
-			case name == lockName || name == "lost+found" || strings.HasPrefix(name, "."): // Not objects.
-			case entries[index].IsDir():
-				err = s.List(ctx, name, visit)
-			default:
-				err = visit(name, entries[index].Size())
-			}
+		for index := 0; err == nil && index < len(entryNames); index++ {
+			err = s.visitEntry(ctx, path.Join(directory, entryNames[index]), visit)
 		}
 		if err != nil {
 			return err
@@ -114,8 +160,30 @@ func (s directoryStore) List(ctx context.Context, directory string, visit func(n
 	return ctx.Err()
 }
 
-func (s directoryStore) Lock(ctx context.Context) (context.Context, func(), error) {
-	if err := atomicfile.CreateDirectory(s.root, 0o700); err != nil {
+func (s *directoryStore) visitEntry(ctx context.Context, name string, visit func(name string, size int64) error) error {
+	if name == lockName || name == "lost+found" || strings.HasPrefix(name, ".") { // Not objects.
+		return nil
+	}
+	switch info, err := os.Stat(s.getPath(name)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.IsDir() && strings.Count(name, "/") < maxDirectoryDepth:
+		return s.listDirectory(ctx, name, visit)
+	default:
+		return visit(name, info.Size())
+	}
+}
+
+func (s *directoryStore) Lock(ctx context.Context) (context.Context, func(), error) {
+	err := s.checkRoot()
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = atomicfile.CreateDirectory(s.root, 0o700); err == nil {
+			err = s.checkRoot()
+		}
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	lock := flock.New(s.getPath(lockName), flock.SetFlag(os.O_CREATE|os.O_RDWR)) // On NFS, an exclusive lock requires write access.
@@ -130,6 +198,6 @@ func (s directoryStore) Lock(ctx context.Context) (context.Context, func(), erro
 	return ctx, func() { _ = lock.Close() }, nil
 }
 
-func (s directoryStore) Retain(context.Context, string, time.Time) error {
+func (s *directoryStore) Retain(context.Context, string, time.Time) error {
 	return errors.New("a directory has no Object Lock; use an S3 bucket")
 }

@@ -68,6 +68,8 @@ func openBucket(location string, getVariable func(string) string) (Store, error)
 	return &bucketStore{client: client, bucket: bucket, prefix: prefix, leaseInterval: defaultLeaseInterval}, nil
 }
 
+func (s *bucketStore) Close() {}
+
 func (s *bucketStore) Put(ctx context.Context, name string, data []byte) error {
 	return s.putObject(ctx, name, data, minio.PutObjectOptions{})
 }

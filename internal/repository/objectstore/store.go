@@ -31,6 +31,8 @@ type Store interface {
 	Lock(ctx context.Context) (lockContext context.Context, unlock func(), err error)
 	// Retain keeps anyone from deleting the current version of an object before endTime.
 	Retain(ctx context.Context, name string, endTime time.Time) error
+	// Close releases the volume of a directory.
+	Close()
 }
 
 // Open returns the store at location, which is a directory or s3://BUCKET/PREFIX. It sends no request and creates nothing.
@@ -42,5 +44,5 @@ func Open(location string, getVariable func(name string) string) (Store, error) 
 	case isURL || location == "" || strings.HasPrefix(location, "s3:"):
 		return nil, fmt.Errorf("the repository is %q, expected a directory or s3://BUCKET/PREFIX", location)
 	}
-	return directoryStore{root: location}, nil
+	return &directoryStore{root: location}, nil
 }

@@ -55,17 +55,18 @@ func checkStore(t *testing.T, open func() Store) {
 
 func TestDirectoryStore(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "new", "repository")
-	checkStore(t, func() Store { return directoryStore{root} })
+	checkStore(t, func() Store { return &directoryStore{root: root} })
 
 	unfinishedPath := filepath.Join(root, stagingName, "unfinished")
 	require.NoError(t, os.MkdirAll(filepath.Dir(unfinishedPath), 0o700))
 	require.NoError(t, os.WriteFile(unfinishedPath, nil, 0o600))
-	_, unlock, err := directoryStore{root}.Lock(t.Context())
+	store := &directoryStore{root: root}
+	_, unlock, err := store.Lock(t.Context())
 	require.NoError(t, err)
 	defer unlock()
 	require.NoFileExists(t, unfinishedPath)
 	require.NoError(t, os.RemoveAll(root))
-	require.Error(t, directoryStore{root}.Put(t.Context(), "packs/ab/c", nil), "the volume is gone")
+	require.Error(t, store.Put(t.Context(), "packs/ab/c", nil), "the volume is gone")
 }
 
 func TestBucketStore(t *testing.T) {
