@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
@@ -57,6 +58,9 @@ func runRestoreJob(ctx context.Context, job *restore.Job, target restore.Target)
 	result, err := job.Run(ctx, target)
 	if err == nil && result.MissingBlockCount > 0 {
 		fmt.Fprintf(os.Stderr, "Warning: %d blocks were not restored. \"tessera fsck\" names their files.\n", result.MissingBlockCount)
+	}
+	if err == nil && result.OperatorUser != accounts.AdministratorName {
+		fmt.Fprintf(os.Stderr, "User %s is disabled or demoted in this point, so the operator's token belongs to user %s.\n", accounts.AdministratorName, result.OperatorUser)
 	}
 	return result, explainRestoreError(err)
 }
@@ -149,7 +153,11 @@ func (o *repositoryRestoreOptions) restoreOntoNodes(ctx context.Context, directo
 	if err != nil {
 		return err
 	}
-	target := restore.Target{Spec: plan.buildSpec(token)}
+	target := restore.Target{Spec: plan.buildSpec(token), HasNewAuthority: plan.IsForRestore, StoreToken: func(token string) error {
+		tokenPath := filepath.Join(directory, adminTokenFileName)
+		fmt.Fprintf(os.Stderr, "The token in %s is no administrator's in this point, so a new one replaces it.\n", tokenPath)
+		return atomicfile.WriteBytes(tokenPath, 0o600, []byte(token+"\n"))
+	}}
 	if storageNodeCount > 0 {
 		target.Spec.ExpectedStorageNodes = storageNodeCount
 	}

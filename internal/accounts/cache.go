@@ -31,8 +31,8 @@ type accountCache struct {
 	namesByKey map[UserKey][]string
 	// devicesByUser holds the same devices, oldest change first.
 	devicesByUser map[string][]*Device
-	// operatorCandidates holds the creation time, by ID, of each device of AdministratorName that is named OperatorDeviceName.
-	operatorCandidates map[string]int64
+	// operatorCandidates holds, by ID, each device named OperatorDeviceName whose user is AdministratorName or its FormatOperatorName.
+	operatorCandidates map[string]*Device
 	// The records are those of historyID. They may lack the revocation of revokedGrants until that equals repeatedHistoryID.
 	historyID, repeatedHistoryID string
 }
@@ -45,7 +45,7 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 	if isNewHistory {
 		a.version, a.users, a.devicesByToken = 0, map[string]*User{}, map[[sha256.Size]byte]*Device{}
 		a.namesByKey = map[UserKey][]string{}
-		a.devicesByUser, a.operatorCandidates, a.groups = map[string][]*Device{}, map[string]int64{}, map[uint64]*Group{}
+		a.devicesByUser, a.operatorCandidates, a.groups = map[string][]*Device{}, map[string]*Device{}, map[uint64]*Group{}
 	}
 	if delta.GetVersion() <= a.version || delta.BaseVersion > a.version {
 		return nil
@@ -67,8 +67,8 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 			}
 		}
 		if device := change.Device; device.GetChangedAt() > a.version {
-			if device.User == AdministratorName && device.Name == OperatorDeviceName {
-				a.operatorCandidates[device.Id] = device.CreatedUnixMs
+			if device.Name == OperatorDeviceName && (device.User == AdministratorName || device.User == FormatOperatorName(device.Id)) {
+				a.operatorCandidates[device.Id] = device
 			}
 			if device.ExpiresUnixMs != 0 && !device.IsRevoked {
 				a.nextExpiryUnixMs.Store(min(a.nextExpiryUnixMs.Load(), device.ExpiresUnixMs))
@@ -104,17 +104,25 @@ func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool
 	}, true
 }
 
-// isOperatorLocked reports whether the command that created the first administrator also created the device, which may be revoked.
+// isOperatorLocked reports whether the command that created its user also created the device, which may be revoked.
 func (a *accountCache) isOperatorLocked(deviceID string) bool {
-	createdUnixMs, isCandidate := a.operatorCandidates[deviceID]
-	return isCandidate && createdUnixMs == a.users[AdministratorName].GetCreatedUnixMs()
+	device := a.operatorCandidates[deviceID]
+	return device != nil && device.CreatedUnixMs == a.users[device.User].GetCreatedUnixMs()
 }
 
 // affectsOperator reports whether revocation can include the device with Identity.IsOperator.
 func (a *accountCache) affectsOperator(revocation Revocation) bool {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
-	return revocation.User == AdministratorName && (revocation.DeviceID == "" || a.isOperatorLocked(revocation.DeviceID))
+	if revocation.DeviceID != "" {
+		return a.isOperatorLocked(revocation.DeviceID)
+	}
+	for _, device := range a.operatorCandidates {
+		if device.User == revocation.User {
+			return true
+		}
+	}
+	return revocation.User == AdministratorName
 }
 
 // forgetDevice removes a session whose record the control group has deleted.

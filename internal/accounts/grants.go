@@ -74,6 +74,13 @@ func newDeviceGrant(device *Device) Grant {
 	return Grant{Kind: GrantDevice, User: device.User, ID: device.Id}
 }
 
+// CanAdminister reports whether user is an enabled administrator, also after the repetition of revoked. user may be nil.
+func CanAdminister(user *User, revoked []Grant) bool {
+	return user.GetIsAdministrator() && !user.IsDisabled && !slices.ContainsFunc(revoked, func(grant Grant) bool {
+		return grant == newEnabledGrant(user) || grant == newAdministratorGrant(user)
+	})
+}
+
 // ErrReplayPending refuses a request in a new history until the revocations of the earlier ones are in effect.
 var ErrReplayPending = api.NewProblem(api.CodeUnavailable, "after a restore or a forced recovery, this gateway serves once it has repeated the earlier "+
 	"revocations, which it reads from the storage nodes; start those, or remove the lost ones with the operator's token")

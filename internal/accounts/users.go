@@ -279,3 +279,9 @@ const AdministratorName = "admin"
 
 // OperatorDeviceName is the device of AdministratorName that the bootstrap creates.
 const OperatorDeviceName = "bootstrap"
+
+// FormatOperatorName returns the user that a restore creates for an operator's device if AdministratorName has lost its rights.
+// A request cannot create such a pair, because it needs the user before the gateway chooses the device's ID.
+func FormatOperatorName(deviceID string) string {
+	return fmt.Sprintf("%s-%.12s", AdministratorName, deviceID)
+}

@@ -34,7 +34,7 @@ type backupHost struct {
 }
 
 func newBackupHost(t *testing.T, location string, variables map[string]string) *backupHost {
-	host := &backupHost{t: t, location: location, environment: []string{"TESSERA_BACKUP_PASSWORD=" + repositoryPassword}}
+	host := &backupHost{t: t, location: location, environment: []string{"TESSERA_BACKUP_PASSWORD=" + repositoryPassword, "XDG_CONFIG_HOME=" + t.TempDir()}}
 	for name, value := range variables {
 		host.environment = append(host.environment, name+"="+value)
 	}

@@ -74,9 +74,10 @@ func (c *collection) fetchUntilAnswered(ctx context.Context, nodeID string) {
 		if holder == nil || holder.State == placement.Removed {
 			return
 		}
-		grants, _, err := c.log.fetchGrants(ctx, holder.Address, grantCursor{})
-		if err == nil || delay == maxFetchRetryDelay && c.log.isEarlierRelease(err) {
-			c.addAnswer(holder, grants)
+		if _, err := c.log.fetchGrants(ctx, holder.Address, grantCursor{}, func(grants []accounts.Grant) { c.addAnswer(holder, grants) }); err == nil {
+			return
+		} else if delay == maxFetchRetryDelay && c.log.isEarlierRelease(err) {
+			c.addAnswer(holder, nil)
 			return
 		}
 		if wait.Sleep(ctx, delay) != nil {

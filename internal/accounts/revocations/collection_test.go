@@ -54,7 +54,7 @@ func (c *holderCluster) startDomain(ctx context.Context, domain int, stored ...a
 	for index := domain; index < 20; index += 4 {
 		runtime := &node.Runtime{Server: rpc.NewServer(rpc.ServerOptions{}), Logger: c.gateway.logger}
 		runtime.DataDirectory = c.t.TempDir()
-		holder := NewHolder(runtime)
+		holder := NewHolder(runtime, c.gateway.getMap)
 		for ; len(stored) > 0; stored = stored[1:] {
 			holder.addRecord(record{Revoked: stored[0]})
 		}

@@ -73,7 +73,7 @@ func (c Copier) CopyGrants(ctx context.Context, grants []accounts.Grant) (isDura
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	current := c.GetMap()
-	var request storeRequest
+	request := storeRequest{lineageField: newLineageField(current)}
 	for _, grant := range grants {
 		request.Grants = append(request.Grants, setRetentionID(grant, current))
 	}

@@ -22,8 +22,7 @@ func (l *Log) exchangeWithHolders(ctx context.Context) {
 	_, err := l.progress.WaitUntil(ctx, func(reached progress) bool { return reached.historyID != "" })
 	for ; err == nil; err = wait.Sleep(ctx, exchangeInterval) {
 		for _, gateway := range l.listPeers() {
-			if grants, end, err := l.fetchGrants(ctx, gateway.Address, cursors[gateway.ID]); err == nil {
-				l.addFetchedGrants(grants)
+			if end, err := l.fetchGrants(ctx, gateway.Address, cursors[gateway.ID], l.addFetchedGrants); err == nil {
 				cursors[gateway.ID] = end
 			}
 		}
@@ -35,12 +34,16 @@ func (l *Log) exchangeWithHolders(ctx context.Context) {
 	}
 }
 
-// fetchGrants returns the grants after start of the holder at address, and the cursor at their end.
-func (l *Log) fetchGrants(ctx context.Context, address string, start grantCursor) (grants []accounts.Grant, end grantCursor, err error) {
-	for {
-		page, err := callJSON[grantPage](ctx, l.pool, address, methodListGrants, start)
-		if grants, start = append(grants, page.Grants...), page.Next; err != nil || len(page.Grants) < grantPageLength {
-			return grants, start, err
+// fetchGrants passes all grants after start of the holder at address to receive, unless it fails. It returns the cursor at their end.
+func (l *Log) fetchGrants(ctx context.Context, address string, start grantCursor, receive func([]accounts.Grant)) (end grantCursor, err error) {
+	var grants []accounts.Grant
+	for lineage := l.enterLineage(); ; {
+		page, err := callJSON[grantPage](ctx, l.pool, address, methodListGrants, listRequest{start, lineage})
+		if err != nil {
+			return start, err
+		}
+		if grants, start = append(grants, page.Grants...), page.Next; len(page.Grants) < grantPageLength {
+			return start, l.runInLineage(lineage, func() { receive(grants) })
 		}
 	}
 }
@@ -66,8 +69,9 @@ func (l *Log) addFetchedGrants(grants []accounts.Grant) {
 // sendBacklog advances sent, which says that the process with its StoreID has the local grants up to its Version.
 func (l *Log) sendBacklog(ctx context.Context, address string, sent grantCursor) grantCursor {
 	for {
+		lineage := l.enterLineage()
 		page := l.store.listGrantsAfter(grantCursor{l.store.id, sent.Version}, grantPageLength)
-		storeID, err := callJSON[uint64](ctx, l.pool, address, methodStoreGrants, storeRequest{Grants: page.Grants, IsBacklog: true})
+		storeID, err := callJSON[uint64](ctx, l.pool, address, methodStoreGrants, storeRequest{lineageField: lineage, Grants: page.Grants, IsBacklog: true})
 		switch {
 		case err != nil:
 			return sent

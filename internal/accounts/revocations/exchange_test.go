@@ -2,6 +2,7 @@ package revocations
 
 import (
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -29,7 +30,7 @@ func (c staticControl) Map() *clustermap.Map { return c.current }
 func newUnconnectedLog(t *testing.T, current *clustermap.Map, maxCount int) *Log {
 	opened, err := openStore(filepath.Join(t.TempDir(), fileName), maxCount)
 	require.NoError(t, err)
-	return &Log{runtime: &node.Runtime{}, control: staticControl{current: current}, Holder: &Holder{store: opened}}
+	return &Log{runtime: &node.Runtime{}, control: staticControl{current: current}, Holder: &Holder{store: opened, getMap: staticControl{current: current}.Map, logger: slog.New(slog.DiscardHandler)}}
 }
 
 func TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn(t *testing.T) {
@@ -85,9 +86,8 @@ func TestGatewayWithAFullListFetchesOnlyTheNewestRevocations(t *testing.T) {
 		own, _ := full.store.listGrants()
 		missed, _ := peer.store.listGrants()
 		for range 2 { // Each restart fetches everything again.
-			fetched, _, err := full.fetchGrants(t.Context(), "peer", grantCursor{})
+			_, err := full.fetchGrants(t.Context(), "peer", grantCursor{}, full.addFetchedGrants)
 			require.NoError(t, err)
-			full.addFetchedGrants(fetched)
 			actual, _ := full.store.listGrants()
 			require.Equal(t, slices.Concat(own[2:], missed[maxCount-2:]), actual)
 		}

@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/observable"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -32,12 +34,18 @@ type grantCursor struct {
 	Version uint64 `json:"version"`
 }
 
+type listRequest struct {
+	grantCursor
+	lineageField
+}
+
 type grantPage struct {
 	Grants []accounts.Grant `json:"grants"`
 	Next   grantCursor      `json:"next"`
 }
 
 type storeRequest struct {
+	lineageField
 	Grants []accounts.Grant `json:"grants"`
 	// IsBacklog is set for grants of unknown age, which must not evict others.
 	IsBacklog bool `json:"is_backlog"`
@@ -45,15 +53,18 @@ type storeRequest struct {
 
 // Holder keeps one copy of the revoked grants, in the data directory of a gateway or a storage node.
 type Holder struct {
-	logger         *slog.Logger
+	logger *slog.Logger
+	getMap func() *clustermap.Map
+	// lineageMutex orders the changes of the lineage and the transfers of grants.
+	lineageMutex   sync.Mutex
 	store          *store
 	flushRequested chan struct{}
 	flushedVersion observable.Value[uint64]
 }
 
 // NewHolder loads the file and serves it. The caller must call Run.
-func NewHolder(runtime *node.Runtime) *Holder {
-	h := &Holder{logger: runtime.Logger, flushRequested: make(chan struct{}, 1)}
+func NewHolder(runtime *node.Runtime, getMap func() *clustermap.Map) *Holder {
+	h := &Holder{logger: runtime.Logger, getMap: getMap, flushRequested: make(chan struct{}, 1)}
 	var err error
 	if h.store, err = openStore(filepath.Join(runtime.DataDirectory, fileName), maxCountPerKind); err != nil {
 		h.logger.Warn("some stored revocations were not loaded", "path", h.store.path, "error", err)
@@ -90,15 +101,20 @@ func (h *Holder) waitForFlush(ctx context.Context) error {
 	return err
 }
 
-func (h *Holder) listGrants(_ context.Context, cursor grantCursor) (grantPage, error) {
-	return h.store.listGrantsAfter(cursor, grantPageLength), nil
+func (h *Holder) listGrants(_ context.Context, request listRequest) (page grantPage, err error) {
+	err = h.runInLineage(request.lineageField, func() { page = h.store.listGrantsAfter(request.grantCursor, grantPageLength) })
+	return page, err
 }
 
 func (h *Holder) storeGrants(ctx context.Context, request storeRequest) (storeID uint64, err error) {
-	for _, grant := range request.Grants {
-		if !request.IsBacklog || h.store.hasRoom(grant.Kind) {
-			h.addRecord(record{Revoked: grant})
+	if err := h.runInLineage(request.lineageField, func() {
+		for _, grant := range request.Grants {
+			if !request.IsBacklog || h.store.hasRoom(grant.Kind) {
+				h.addRecord(record{Revoked: grant})
+			}
 		}
+	}); err != nil {
+		return 0, err
 	}
 	return h.store.id, h.waitForFlush(ctx)
 }

@@ -6,6 +6,7 @@
 //  3. In a new history, the Log of each gateway collects the grants of all holders and revokes them again.
 //     The gateway serves the accounts, and each shard, only after that.
 //
+// A restore from a repository starts a lineage, in which only the grants of its point and later ones apply.
 // journal/revocation-outbox.md has the alternatives, and how to add a kind of access.
 package revocations
 
@@ -50,7 +51,7 @@ type Log struct {
 // NewLog loads the file, and subscribes to accountsClient, which must not run yet. shards must have no replay gate.
 // The caller must call Run.
 func NewLog(runtime *node.Runtime, control Control, accountsClient *accounts.Client, shards *shard.Client) *Log {
-	l := &Log{Holder: NewHolder(runtime), runtime: runtime, control: control, accounts: accountsClient, shards: shards, pool: runtime.NewPool()}
+	l := &Log{Holder: NewHolder(runtime, control.Map), runtime: runtime, control: control, accounts: accountsClient, shards: shards, pool: runtime.NewPool()}
 	l.Copier = Copier{NodeID: runtime.NodeID, Pool: l.pool, GetMap: control.Map}
 	l.progress.Store(progress{})
 	accountsClient.TrackRevocations(l)

@@ -26,6 +26,7 @@ const (
 // repeatInNewHistories runs until ctx ends. A new history cancels the repetition in the previous one.
 func (l *Log) repeatInNewHistories(ctx context.Context) {
 	for current, err := l.control.WaitForChange(ctx, 0); err == nil; {
+		l.enterLineage()
 		l.insertRetainedGrants()
 		first := current
 		historyContext, cancel := context.WithCancel(ctx)

@@ -18,9 +18,7 @@ func (l *Log) CollectGrants(ctx context.Context) ([]accounts.Grant, error) {
 		return nil, err
 	}
 	for _, gateway := range l.listPeers() {
-		if grants, _, err := l.fetchGrants(ctx, gateway.Address, grantCursor{}); err == nil {
-			l.addFetchedGrants(grants)
-		}
+		_, _ = l.fetchGrants(ctx, gateway.Address, grantCursor{}, l.addFetchedGrants)
 	}
 	grants, _ := l.store.listGrants()
 	return grants, nil
@@ -36,7 +34,7 @@ func RestoreGrants(ctx context.Context, pool *rpc.Pool, current *clustermap.Map,
 	for _, holder := range holders {
 		calls.Go(func() error {
 			for page := range slices.Chunk(grants, grantPageLength) {
-				if _, err := callJSON[uint64](ctx, pool, holder.Address, methodStoreGrants, storeRequest{Grants: page}); err != nil {
+				if _, err := callJSON[uint64](ctx, pool, holder.Address, methodStoreGrants, storeRequest{lineageField: newLineageField(current), Grants: page}); err != nil {
 					return fmt.Errorf("store revocations on node %s: %w", holder.ID, err)
 				}
 			}
@@ -44,6 +42,17 @@ func RestoreGrants(ctx context.Context, pool *rpc.Pool, current *clustermap.Map,
 		})
 	}
 	return calls.Wait()
+}
+
+// SelectRepeatedGrants returns the access that gateways will revoke for grants in the history of current.
+func SelectRepeatedGrants(grants []accounts.Grant, current *clustermap.Map) (repeated []accounts.Grant) {
+	for _, grant := range grants {
+		if !isRetained(grant, current) {
+			grant.RetentionID = 0
+			repeated = append(repeated, grant)
+		}
+	}
+	return repeated
 }
 
 // waitForRestore returns nil once no restore from a repository is pending. Until then the cluster lacks blocks and revocations.

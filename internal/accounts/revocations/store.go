@@ -20,13 +20,15 @@ import (
 // noHistoryID differs from every history's ID, so a gateway that starts with it repeats all its grants.
 const noHistoryID = "none"
 
-// record is one line of the file. It has Revoked or RepeatedHistoryID.
+// record is one line of the file. It has Revoked, RepeatedHistoryID or Lineage.
 type record struct {
 	Revoked accounts.Grant `json:"revoked,omitzero"`
 	// Digest is the computeDigest of a purge, which a damaged line must not turn into that of another file.
 	Digest uint64 `json:"digest,omitempty"`
 	// RepeatedHistoryID names the history in which all earlier revocations are in effect, or is noHistoryID.
 	RepeatedHistoryID string `json:"repeated_history_id,omitempty"`
+	// Lineage is the clustermap.RevocationLineage of the grants. It is the first line, and absent before any restore from a repository.
+	Lineage string `json:"lineage,omitempty"`
 }
 
 // store holds the newest maxCountPerKind revoked grants of each kind, in memory and in the file at path.
@@ -43,7 +45,10 @@ type store struct {
 	versionByGrant    map[accounts.Grant]uint64
 	grantsByKind      map[accounts.GrantKind][]accounts.Grant // oldest first
 	repeatedHistoryID string
-	unwritten         []record
+	lineage           string
+	// isLineageUnwritten makes the next flush rewrite the file.
+	isLineageUnwritten bool
+	unwritten          []record
 	// version counts the added records.
 	version uint64
 }
@@ -61,6 +66,8 @@ func openStore(path string, maxCountPerKind int) (*store, error) {
 			err = lineError
 		} else if decoded.Revoked.Kind.IsPurge() && decoded.Digest != computeDigest(decoded.Revoked) {
 			err = fmt.Errorf("the purge in the line %q does not have its digest", line)
+		} else if decoded.Lineage != "" {
+			s.lineage = decoded.Lineage
 		} else {
 			s.addRecord(decoded)
 		}
@@ -91,6 +98,24 @@ func (s *store) addRecord(added record) {
 	}
 	s.unwritten = append(s.unwritten, added)
 	s.version++
+}
+
+// enterLineage discards the grants of another lineage, unless they were repeated in historyID, which is a history of this one.
+// An earlier release does not store the lineage. The empty lineage keeps all grants, because a metadata restore can return to it.
+func (s *store) enterLineage(lineage, historyID string) (discardedCount int, hasChanged bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if lineage == "" || lineage == s.lineage {
+		return 0, false
+	}
+	if s.repeatedHistoryID != historyID {
+		discardedCount, s.repeatedHistoryID, s.unwritten = len(s.versionByGrant), "", nil
+		clear(s.versionByGrant)
+		clear(s.grantsByKind)
+	}
+	s.lineage, s.isLineageUnwritten = lineage, true
+	s.version++
+	return discardedCount, true
 }
 
 func (s *store) containsGrant(grant accounts.Grant) bool {
@@ -146,17 +171,24 @@ func (s *store) getVersion() uint64 {
 func (s *store) listGrants() (grants []accounts.Grant, repeatedHistoryID string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.listGrantsLocked(), s.repeatedHistoryID
+}
+
+func (s *store) listGrantsLocked() (grants []accounts.Grant) {
 	for _, grantsOfKind := range s.grantsByKind {
 		grants = append(grants, grantsOfKind...)
 	}
-	return grants, s.repeatedHistoryID
+	return grants
 }
 
 // flush makes the records up to version durable. Calls must be sequential.
 func (s *store) flush() (version uint64, err error) {
 	s.mutex.Lock()
 	records, version := s.unwritten, s.version
-	s.unwritten = nil
+	if s.isLineageUnwritten {
+		s.appendableCount = 0
+	}
+	s.unwritten, s.isLineageUnwritten = nil, false
 	s.mutex.Unlock()
 	if s.appendableCount -= len(records); s.appendableCount <= 0 {
 		s.appendableCount, err = s.maxCountPerKind, s.rewriteFile()
@@ -170,8 +202,13 @@ func (s *store) flush() (version uint64, err error) {
 }
 
 func (s *store) rewriteFile() error {
-	grants, repeatedHistoryID := s.listGrants()
+	s.mutex.Lock()
+	grants, repeatedHistoryID, lineage := s.listGrantsLocked(), s.repeatedHistoryID, s.lineage
+	s.mutex.Unlock()
 	var records []record
+	if lineage != "" {
+		records = append(records, record{Lineage: lineage})
+	}
 	for _, grant := range grants {
 		records = append(records, record{Revoked: grant})
 	}

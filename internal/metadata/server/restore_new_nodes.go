@@ -29,8 +29,9 @@ type RestoreSource struct {
 	ReadGroup func(ctx context.Context, group int, receive func(*backup.Chunk) error) error
 }
 
-// RestoreOntoNewNodes is Restore for a cluster that has lost its storage nodes too. The first map has only the nodes of spec, no
-// partition table, and the point as its pending restore. spec.Settings override the stored ones. The shard count and the version are the backup's.
+// RestoreOntoNewNodes is Restore for a cluster that has lost its storage nodes too. The first map has the nodes of spec and the removed ones, no
+// partition table, a new revocation lineage, and the point as its pending restore.
+// spec.Settings override the stored ones. The shard count and the version are the backup's.
 // hasNewAuthority says that no former node can connect.
 func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec, source RestoreSource, hasNewAuthority bool) error {
 	backedUp, err := extractMap(func(receive func(*backup.Chunk) error) error { return source.ReadGroup(ctx, control.GroupID, receive) })
@@ -52,21 +53,26 @@ func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec
 	if err != nil {
 		return err
 	}
-	if !hasNewAuthority { // New storage nodes may run already, at the former addresses.
+	first := *backedUp
+	first.Nodes, first.Table, first.Losses.Suspects = map[string]*clustermap.Node{}, nil, nil
+	if !hasNewAuthority {
+		// New storage nodes may run already, at the former addresses.
 		gateways := &clustermap.Map{Nodes: maps.Clone(backedUp.Nodes)}
 		maps.DeleteFunc(gateways.Nodes, func(_ string, member *clustermap.Node) bool { return member.Role != clustermap.RoleGateway })
 		if err := checkNodesAreStopped(ctx, pool, gateways); err != nil {
 			return fmt.Errorf("start the gateways after the restore: %w", err)
 		}
+		// Only its entry invalidates the certificate of a removed node.
+		maps.Copy(first.Nodes, backedUp.Nodes)
+		maps.DeleteFunc(first.Nodes, func(_ string, member *clustermap.Node) bool { return member.State != placement.Removed })
 	}
-	first := *backedUp
-	first.Nodes, first.Table, first.Losses.Suspects = map[string]*clustermap.Node{}, nil, nil
 	first.ExpectedStorageNodes, first.PartitionCount = planned.ExpectedStorageNodes, planned.PartitionCount
 	first.PartitionsPerCopyset = placement.ChoosePartitionsPerCopyset(first.PartitionCount)
 	first.Settings = map[string]string{}
 	maps.Copy(first.Settings, backedUp.Settings)
 	maps.Copy(first.Settings, spec.Settings)
 	first.Settings[clustermap.PendingRestore.Key] = source.PointID
+	first.Settings[clustermap.RevocationLineage.Key] = control.GenerateHistoryID()
 	lineage := multiraft.Lineage(backedUp.Lineage).NewSuccessor(time.Now(), rand.Uint32())
 	readAllGroups := func(receive func(*backup.Chunk) error) error {
 		imports, ctx := errgroup.WithContext(ctx)

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/base/workclass"
@@ -63,6 +64,8 @@ type Target struct {
 	NewPool func() *rpc.Pool
 	// HasNewAuthority is set if no node of the former cluster can connect to them.
 	HasNewAuthority bool
+	// StoreToken durably replaces Spec.AdministratorToken where the operator keeps it. It is required without HasNewAuthority.
+	StoreToken func(token string) error
 }
 
 // Result describes a completed restore.
@@ -72,6 +75,8 @@ type Result struct {
 	HistoryID string `json:"history_id"`
 	// MissingBlockCount is 0 without AllowsDamage.
 	MissingBlockCount int64 `json:"missing_block_count"`
+	// OperatorUser is the user of the operator's token.
+	OperatorUser string `json:"operator_user"`
 }
 
 // Prepare authenticates the point's metadata and locates its blocks. It needs no cluster.
@@ -85,8 +90,9 @@ func (j *Job) Prepare(ctx context.Context) (err error) {
 	return err
 }
 
-// Close releases the temporary files.
+// Close releases the temporary files and the store of Point.
 func (j *Job) Close() {
+	j.Point.CloseStore()
 	if j.content != nil {
 		j.content.Close()
 	}
@@ -121,7 +127,8 @@ func (j *Job) Run(ctx context.Context, target Target) (Result, error) {
 	if result.MissingBlockCount, err = j.restoreBlocks(ctx, cluster, target, isResumed); err != nil {
 		return Result{}, err
 	}
-	return result, j.finishRestore(ctx, pool, cluster, target.Spec.AdministratorToken)
+	result.OperatorUser, err = j.finishRestore(ctx, pool, cluster, target)
+	return result, err
 }
 
 func (j *Job) restoreMetadata(ctx context.Context, pool *rpc.Pool, cluster *admin.Operator, target Target) (isResumed bool, err error) {
@@ -167,15 +174,15 @@ func (j *Job) restoreBlocks(ctx context.Context, cluster *admin.Operator, target
 	return j.content.MissingBlockCount + damagedCount, err
 }
 
-func (j *Job) finishRestore(ctx context.Context, pool *rpc.Pool, cluster *admin.Operator, administratorToken string) error {
+func (j *Job) finishRestore(ctx context.Context, pool *rpc.Pool, cluster *admin.Operator, target Target) (operatorUser string, err error) {
 	grants, err := j.Point.ListRevocations(ctx)
 	if err != nil {
-		return err
+		return "", err
 	}
 	if err := retryStep(ctx, func(error) bool { return true }, func(ctx context.Context) error {
 		return revocations.RestoreGrants(ctx, pool, cluster.Map(), grants)
 	}); err != nil {
-		return err
+		return "", err
 	}
 	if j.Point.PurgedBlockCount > 0 { // Some of them may belong to unfinished uploads, which no revocation names.
 		current := cluster.Map()
@@ -183,15 +190,30 @@ func (j *Job) finishRestore(ctx context.Context, pool *rpc.Pool, cluster *admin.
 		if err := shards.VisitShards(ctx, func(ctx context.Context, shardIndex int) error {
 			return shards.ExpirePages(ctx, shardIndex, j.Point.StartTime.AddDate(100, 0, 0))
 		}); err != nil {
-			return fmt.Errorf("discard the unfinished uploads: %w", err)
+			return "", fmt.Errorf("discard the unfinished uploads: %w", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if err := cluster.AddOperatorToken(ctx, administratorToken); err != nil {
-		return fmt.Errorf("add the administrator's token: %w", err)
+	if operatorUser, err = j.admitOperator(ctx, cluster, target, revocations.SelectRepeatedGrants(grants, cluster.Map())); err != nil {
+		return "", fmt.Errorf("add the administrator's token: %w", err)
 	}
-	return cluster.FinishRestore(ctx)
+	return operatorUser, cluster.FinishRestore(ctx)
+}
+
+// admitOperator gives the operator a token that works after the repetition of revoked, and returns its user.
+func (j *Job) admitOperator(ctx context.Context, cluster *admin.Operator, target Target, revoked []accounts.Grant) (user string, err error) {
+	token := target.Spec.AdministratorToken
+	if user, err = cluster.FindAdministrator(ctx, token, revoked); user != "" || err != nil {
+		return user, err
+	}
+	if !target.HasNewAuthority { // The former cluster may have revoked the token, and deleted its record since.
+		token = accounts.NewToken()
+		if err := target.StoreToken(token); err != nil {
+			return "", err
+		}
+	}
+	return cluster.AddOperatorToken(ctx, token, revoked)
 }
 
 // retryStep repeats step for stepTimeout after its first failure. An attempt has its own timeouts, and may take long on a slow link.

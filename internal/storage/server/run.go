@@ -40,7 +40,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	controlClient.AddStatsSource(status.fillNodeStats)
 	reportExistingSegments(runtime, controlClient)
 
-	holder := revocations.NewHolder(runtime)
+	holder := revocations.NewHolder(runtime, controlClient.Map)
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return holder.Run(taskContext) })
 	tasks.Go(func() error { return controlClient.Run(taskContext) })

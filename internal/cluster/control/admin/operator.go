@@ -2,13 +2,11 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/observable"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/base/wait"
@@ -98,44 +96,6 @@ func (o *Operator) FollowMap(ctx context.Context) {
 func (o *Operator) WaitForPartitionTable(ctx context.Context) error {
 	_, err := o.current.WaitUntil(ctx, func(current *clustermap.Map) bool { return len(current.Table) > 0 })
 	return err
-}
-
-func (o *Operator) executeCommand(ctx context.Context, command *controlpb.Command) error {
-	command.RequestId = rand.Text()
-	return o.router.Call(ctx, control.GroupID, control.MethodExecute, command, nil)
-}
-
-// AddOperatorToken makes token an operator's token, unless it has a device already. The restored ones may have been lost with the cluster.
-func (o *Operator) AddOperatorToken(ctx context.Context, token string) error {
-	device := accounts.NewDevice(accounts.AdministratorName, accounts.OperatorDeviceName, token)
-	var user *accounts.User
-	for delta := (&controlpb.AccountDelta{HasMore: true}); delta.GetHasMore(); {
-		var err error
-		if delta, err = o.readChanges(ctx, &delta.Version); err != nil {
-			return err
-		}
-		for _, change := range delta.GetChanges() {
-			if change.Device.GetId() == device.Id {
-				return nil
-			} else if change.User.GetName() == accounts.AdministratorName {
-				user = change.User
-			}
-		}
-	}
-	now := time.Now().UnixMilli()
-	if !user.GetIsAdministrator() || user.GetIsDisabled() {
-		if err := o.executeCommand(ctx, &controlpb.Command{
-			UnixMs: now, UpdateUser: &controlpb.UserUpdate{Name: accounts.AdministratorName, IsAdministrator: new(true), IsDisabled: new(false)},
-			AuditEvent: &accounts.AuditEvent{Action: "user.update", Target: accounts.AdministratorName, Detail: "administrator=true disabled=false"},
-		}); err != nil {
-			return err
-		}
-	}
-	// Gateways recognize the operator's device by its name, and by a creation time that equals its user's.
-	return o.executeCommand(ctx, &controlpb.Command{
-		UnixMs: user.GetCreatedUnixMs(), CreateDevice: device,
-		AuditEvents: []*accounts.AuditEvent{{UnixMs: now, Action: "device.create", Target: device.User + "/" + device.Id, Detail: "by a restore"}},
-	})
 }
 
 // FinishRestore lets the gateways serve.

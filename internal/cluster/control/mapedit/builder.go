@@ -191,6 +191,9 @@ func (b *Builder) loadSettings() *settings.Store {
 }
 
 func (b *Builder) updateSettings(values map[string]string) error {
+	if value, isSet := values[clustermap.RevocationLineage.Key]; isSet && value != b.GetRevocationLineage() {
+		return rpc.Errorf(rpc.InvalidArgument, "setting %s is read-only", clustermap.RevocationLineage.Key)
+	}
 	// An empty value for a key that is set or declared restores the default and needs no parsing.
 	assigned := maps.Clone(values)
 	maps.DeleteFunc(assigned, func(key, value string) bool {
