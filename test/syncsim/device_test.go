@@ -21,6 +21,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
 	"github.com/tessera-drive/tessera/internal/device/syncer/memfs"
@@ -63,6 +64,8 @@ type device struct {
 	isPolling bool
 	// resolveLinks, if set before the start of the client, is engine.Config.ResolveLinks.
 	resolveLinks func(ctx context.Context, linkPaths []string) ([]string, error)
+	// findDestinations, if set before the start of the client, is engine.Config.FindDestinations.
+	findDestinations holds.DestinationFinder
 	// isOnDemand, if set before the first use of the disk, makes the directory an on-demand one. budget may be nil.
 	isOnDemand bool
 	budget     *stub.Budget
@@ -167,8 +170,8 @@ func (d *device) startClient() {
 			d.rootID = rootID
 			return d.interceptOperation("stored root", "")
 		},
-		ResolveLinks: d.resolveLinks,
-		Stubs:        stubs, Budget: d.budget, InstallStaged: d.installStaged,
+		ResolveLinks: d.resolveLinks, FindDestinations: d.findDestinations,
+		Stubs: stubs, Budget: d.budget, InstallStaged: d.installStaged,
 		ListsOnDemand: d.listsOnDemand, MaxNodeCount: d.maxNodeCount,
 		StartJob: func(job func()) { d.jobs = append(d.jobs, job) },
 	}, events)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,8 @@ type world struct {
 	committedSeq api.Seq
 	// announcements wait for deliverAnnouncements. traceMutex guards them.
 	announcements []api.Announcement
+	// clockReadCount measures the work of the engines, which read the clock for each deletion that they examine.
+	clockReadCount atomic.Int64
 	// contents is indexed by content ID.
 	contents map[block.Hash]string
 }
@@ -106,7 +109,10 @@ func (w *world) editOffline(edit func(), devices ...*device) {
 	}
 }
 
-func (w *world) getTime() time.Time { return w.now }
+func (w *world) getTime() time.Time {
+	w.clockReadCount.Add(1)
+	return w.now
+}
 
 func (w *world) traceEvent(format string, arguments ...any) {
 	w.traceMutex.Lock()

@@ -45,7 +45,7 @@ func (e *Engine) planActions(ctx context.Context) {
 		if node == nil {
 			break
 		}
-		if actionCount += e.advanceNode(ctx, node, planNode); e.gate.AnswerChildRequests(node) {
+		if actionCount += e.advanceNode(ctx, node, pass, planNode); e.gate.AnswerChildRequests(node) {
 			e.jobs.LaunchBatchedJobs(ctx) // Its stub does not wait for the fsyncs of a full batch.
 		}
 	}
@@ -54,8 +54,8 @@ func (e *Engine) planActions(ctx context.Context) {
 	e.queue.EndPass(isIdle && e.queue.HasVerifications() && !e.jobs.IsVerifying())
 }
 
-// advanceNode executes actions until node is in sync or must wait. It returns their number.
-func (e *Engine) advanceNode(ctx context.Context, node *tree.Node, planNode func(*tree.Node) planner.Action) (actionCount int) {
+// advanceNode executes the actions that planNode takes from pass, until node is in sync or must wait. It returns their number.
+func (e *Engine) advanceNode(ctx context.Context, node *tree.Node, pass *planner.Planner, planNode func(*tree.Node) planner.Action) (actionCount int) {
 	for ; ; actionCount++ {
 		action := planNode(node)
 		switch {
@@ -75,6 +75,9 @@ func (e *Engine) advanceNode(ctx context.Context, node *tree.Node, planNode func
 			}
 			if err == nil && !action.IsForDescendant && action.Members == nil {
 				continue
+			}
+			if errors.Is(err, workqueue.ErrPostponed) {
+				pass.RecordPostponement(action.Node)
 			}
 			e.queue.HandleFailure(action.Node, err)
 			e.queue.DeferNode(node)
@@ -285,6 +288,6 @@ func (e *Engine) rebindNode(source, target *tree.Node) {
 func (e *Engine) advanceMembers(ctx context.Context, members []*tree.Node) {
 	pass := planner.New(e.trees, e.conditions)
 	for _, member := range members {
-		e.advanceNode(ctx, member, pass.PlanMember)
+		e.advanceNode(ctx, member, pass, pass.PlanMember)
 	}
 }

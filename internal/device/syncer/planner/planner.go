@@ -26,12 +26,20 @@ type Planner struct {
 	packages map[*tree.Node]Kind
 	// groups holds the primary files of the groups that have had an action in this pass.
 	groups map[*tree.Node]bool
+	// postponed holds the nodes whose action could not start in this pass.
+	postponed tree.Set
 }
 
 // New returns a planner for one pass.
 func New(trees *tree.Tree, conditions Conditions) *Planner {
-	return &Planner{trees: trees, conditions: conditions, waiting: map[*tree.Node]Action{}, packages: map[*tree.Node]Kind{}, groups: map[*tree.Node]bool{}}
+	return &Planner{
+		trees: trees, conditions: conditions, waiting: map[*tree.Node]Action{}, packages: map[*tree.Node]Kind{}, groups: map[*tree.Node]bool{}, postponed: tree.Set{},
+	}
 }
+
+// RecordPostponement makes the nodes that depend on node wait for the rest of the pass. Otherwise each of them would repeat
+// the action of node, whose cost may be linear in its subtree. A failure needs no record, because it makes node busy.
+func (p *Planner) RecordPostponement(node *tree.Node) { p.postponed[node] = struct{}{} }
 
 // PlanNode returns the next action for node, or for a node on which it depends.
 func (p *Planner) PlanNode(node *tree.Node) Action {
@@ -54,6 +62,8 @@ func (p *Planner) followDependencies(node *tree.Node, decide func(*tree.Node) Ac
 		chain = append(chain, action)
 		if start := slices.IndexFunc(chain, func(link Action) bool { return link.Node == action.Other }); start >= 0 {
 			action = p.breakCycle(chain[start:])
+		} else if p.postponed.Contains(action.Other) {
+			action = Action{Kind: Wait, Node: action.Other}
 		} else {
 			action = decide(action.Other)
 		}
