@@ -73,24 +73,48 @@ func (s *Scanner) containsDirectory(path string, info localfs.Info, identity uin
 
 // attachArrivals gives each arrival a node, depth first. The preferred matches come
 // first, so that after "mv a b; mkdir a" the node goes to b, and for a file stays with a.
-func (s *Scanner) attachArrivals() {
+// listArrivedDirectories returns indexArrivedDirectories of all arrivals of this scan.
+func (s *Scanner) attachArrivals(listArrivedDirectories func() map[uint64]bool) {
 	arrivals := s.arrivals
 	s.arrivals = nil
-	unmatched := arrivals[:0]
+	var unmatched []arrival
 	for _, entry := range arrivals {
 		if node := s.findNode(entry, entry.info.Kind == localfs.KindDirectory); node != nil {
-			s.attachNode(node, entry)
+			s.attachNode(node, entry, listArrivedDirectories)
 		} else {
 			unmatched = append(unmatched, entry)
 		}
 	}
 	for _, entry := range unmatched {
 		node := s.findNode(entry, entry.info.Kind != localfs.KindDirectory)
-		if node == nil {
+		if node == nil || node.IsDirectory() && s.vanished[node.Fingerprint.Identity] == node && listArrivedDirectories()[node.Fingerprint.Identity] {
 			node = s.trees.AddNode(entry.info.Kind)
 		}
-		s.attachNode(node, entry)
+		s.attachNode(node, entry, listArrivedDirectories)
 	}
+}
+
+// indexArrivedDirectories returns the identities of the vanished directories that findNode will match at or beneath arrivals.
+// Such a directory may be inside a new one that is attached later than the entry that has taken its location.
+func (s *Scanner) indexArrivedDirectories(arrivals []arrival) map[uint64]bool {
+	identities := map[uint64]bool{}
+	var visit func(directoryPath string, info localfs.Info)
+	visit = func(directoryPath string, info localfs.Info) {
+		if info.Kind != localfs.KindDirectory || !s.IsSyncable(directoryPath, info) {
+			return
+		}
+		if node := s.vanished[info.Identity]; node != nil && (!info.HasWeakIdentity || s.isRecordedMove(node)) {
+			identities[info.Identity] = true
+		}
+		entries, _ := s.filesystem.ReadDirectory(directoryPath) // The scan reports the error.
+		for _, entry := range entries {
+			visit(directoryPath+"/"+entry.Name, entry)
+		}
+	}
+	for _, entry := range arrivals {
+		visit(localfs.JoinPath(entry.parent.path, entry.info.Name), entry.info)
+	}
+	return identities
 }
 
 // flagOverwrittenFiles marks the files onto which another known file was moved.
@@ -120,7 +144,7 @@ func (s *Scanner) findNode(entry arrival, isByIdentity bool) *tree.Node {
 	return nil
 }
 
-func (s *Scanner) attachNode(node *tree.Node, entry arrival) {
+func (s *Scanner) attachNode(node *tree.Node, entry arrival, listArrivedDirectories func() map[uint64]bool) {
 	s.OnProgress(s.result)
 	if !node.IsDirectory() {
 		if node.IsMoved(tree.Remote) && node.Fingerprint.Identity != entry.info.Identity {
@@ -130,7 +154,7 @@ func (s *Scanner) attachNode(node *tree.Node, entry arrival) {
 		return
 	}
 	s.attachDirectory(node, entry)
-	s.attachArrivals()
+	s.attachArrivals(listArrivedDirectories)
 }
 
 func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {

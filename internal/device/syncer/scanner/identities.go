@@ -29,6 +29,8 @@ func (s *Scanner) isPlausibleMove(node *tree.Node, entry arrival) bool {
 	}
 	if node.Local == nil && node.Remote == nil {
 		return false
+	} else if s.isRecordedMove(node) { // An unlisted directory has no entries to compare.
+		return true
 	}
 	entryPath, formerPath := localfs.JoinPath(entry.parent.path, entry.info.Name), node.GetPath(selectKnownSide(node))
 	moved := s.compareDirectory(node, entryPath)

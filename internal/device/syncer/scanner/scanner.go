@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/tessera-drive/tessera/api"
@@ -121,7 +122,8 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 	s.indexUncommittedAncestors()
 	s.scanDirectory(directory{s.trees.Root(), ".", info.Device}, changes)
 	s.followDirectoryMoves()
-	s.attachArrivals()
+	arrivals := s.arrivals
+	s.attachArrivals(sync.OnceValue(func() map[uint64]bool { return s.indexArrivedDirectories(arrivals) }))
 	s.flagOverwrittenFiles()
 	s.flagLostEntries()
 	s.updateDeselectionPaths()

@@ -17,8 +17,17 @@ func (s *Scanner) GetRecordedChange(node *tree.Node) stub.Change {
 	return change
 }
 
+// isRecordedMove reports whether an application has moved node in an on-demand directory and has not removed it, so that no other entry has its identity.
+func (s *Scanner) isRecordedMove(node *tree.Node) bool {
+	return s.Stubs != nil && s.Stubs.GetChange(node.Fingerprint.Identity)&(stub.Moved|stub.Removed) == stub.Moved
+}
+
 // carriedEntry has vanished without a record of its own, and ancestor has the record of a move.
-type carriedEntry struct{ node, ancestor *tree.Node }
+type carriedEntry struct {
+	node, ancestor *tree.Node
+	// fingerprint is that of ancestor before the scan, which may give ancestor to a new directory at its location.
+	fingerprint localfs.Fingerprint
+}
 
 // flagUnrecordedAbsence precedes the detachment of node. Only an application's removal of node, or its move of node or an ancestor, explains that.
 func (s *Scanner) flagUnrecordedAbsence(node *tree.Node) {
@@ -28,7 +37,7 @@ func (s *Scanner) flagUnrecordedAbsence(node *tree.Node) {
 	isRecorded := s.GetRecordedChange(node)&(stub.Removed|stub.Moved) != 0
 	for ancestor := node.Local.Parent; !isRecorded && ancestor.ID != tree.RootID && ancestor.Local != nil; ancestor = ancestor.Local.Parent {
 		if isRecorded = s.GetRecordedChange(ancestor)&stub.Moved != 0; isRecorded {
-			s.carriedEntries = append(s.carriedEntries, carriedEntry{node, ancestor})
+			s.carriedEntries = append(s.carriedEntries, carriedEntry{node, ancestor, ancestor.Fingerprint})
 		}
 	}
 	node.SetFlag(tree.Unrecorded, !isRecorded)
@@ -40,7 +49,7 @@ func (s *Scanner) flagLostEntries() {
 		if carried.node.Local != nil || !carried.ancestor.IsInLocalTree() {
 			continue
 		}
-		if _, err := localfs.StatExpected(s.filesystem, carried.ancestor.GetPath(tree.Local), carried.ancestor.Fingerprint); err == nil {
+		if _, err := localfs.StatExpected(s.filesystem, carried.ancestor.GetPath(tree.Local), carried.fingerprint); err == nil {
 			carried.node.SetFlag(tree.Unrecorded, true)
 			s.trees.MarkChanged(carried.node)
 		}
