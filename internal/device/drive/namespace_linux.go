@@ -70,7 +70,7 @@ func (n *namespace) configureEngine(config *engine.Config) (err error) {
 	}
 	n.tracker = n.volume.StartTracker(n.handle.RequestScan)
 	config.Stubs, config.Budget, config.Accesses, config.ListsOnDemand = n.stubs, n.drive.budget, n.tracker, true
-	config.BeginScan = n.tracker.BeginScan
+	config.BeginScan, config.PrepareHash = n.tracker.BeginScan, n.volume.PrepareHash
 	config.InstallStaged = func(staged stub.Staged, path string) error { return n.volume.InstallStaged(n.stubs, staged, path) }
 	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
 		return n.linkResolver.ResolveLinks(ctx, filepath.Join(n.drive.mountpoint, n.drive.catalog.getName(n)), linkPaths)

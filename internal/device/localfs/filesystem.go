@@ -61,6 +61,8 @@ type Info struct {
 	HasOtherLinks bool
 	// HasOtherOwner is set in Linux for an entry of another user, whose processes Filesystem.IsOpen may not see.
 	HasOtherOwner bool
+	// IsSticky is the sticky bit, which Permissions omits. It is set only in Linux.
+	IsSticky bool
 	// LinkCount is the number of names of a file, or 0 if it is unknown.
 	LinkCount uint32
 	// Placeholder is nil unless the entry is a stub. Size is then that of its content.

@@ -42,6 +42,13 @@ func (m *Manager) HashFiles(ctx context.Context, files []*File, now time.Time, s
 			if age := max(0, now.Sub(time.Unix(0, info.ChangeTime))); age < delay && !file.IsSettled {
 				return UnsettledError{Remaining: delay - age}
 			}
+			if m.PrepareHash != nil {
+				if err := m.PrepareHash(info); err != nil {
+					return err
+				} else if _, err := localfs.StatExpected(m.Filesystem, file.Path, file.Fingerprint); err != nil {
+					return err
+				}
+			}
 			if mappable, isMappable := source.(localfs.Mappable); file.WasOpen || isMappable && mappable.MayHaveHiddenWriter() {
 				// Writeback protects mapped pages again, so that the next write through a mapping sets the mtime.
 				_ = source.Sync() // Without it, the write is found when the file is closed.

@@ -48,6 +48,8 @@ type Manager struct {
 	ReadCache ReadCache
 	// FindHydratedList, if set, returns the block list of content that a drive has downloaded without this Manager, or nil.
 	FindHydratedList func(contentID block.Hash) block.List
+	// PrepareHash, if set, precedes the hash of the file that has info. It writes what a drive's kernel still holds, or returns why the file is incomplete.
+	PrepareHash func(info localfs.Info) error
 
 	// IsSequential makes streams and prefetches use one goroutine at a time, so that a simulation can replay them.
 	IsSequential bool

@@ -110,7 +110,7 @@ func (v *Volume) setAttributes(target *node, in *fuse.SetAttrIn) error {
 	defer v.pathLock.RUnlock()
 	setAtPath := func(path string, flags int) (err error) {
 		if mode, isSet := in.GetMode(); isSet && !target.isRoot() && target.kind != localfs.KindSymlink {
-			err = unix.Fchmodat(v.descriptor, path, getBackingPermissions(mode, target.kind), 0)
+			err = v.setPermissions(path, getBackingPermissions(mode, target.kind))
 		}
 		times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Sec: int64(in.Mtime), Nsec: int64(in.Mtimensec)}}
 		if in.Valid&fuse.FATTR_MTIME_NOW != 0 {

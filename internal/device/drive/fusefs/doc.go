@@ -9,6 +9,7 @@
 //  2. The bytes of a node change only through the mount, so the kernel may keep its pages. Another revision is another node.
 //  3. Each handle has a descriptor of the backing file, even of a stub, so the engine's probes see it.
 //  4. No byte of a stub is returned, and none is written. Hydration moves all handles of a node to the complete file at once.
+//  5. The engine hashes a file only after the kernel has written its dirty pages, and never while one of those writes is lost.
 //
 // File locks are left to the kernel, and extended attributes are refused because sync does not store them.
 package fusefs

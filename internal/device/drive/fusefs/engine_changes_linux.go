@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
@@ -88,9 +86,12 @@ func (e engineFilesystem) moveEntry(sourcePath, targetPath string, isExchange bo
 		return err
 	}
 	if replaced != nil && isExchange {
-		if _, _, err := e.volume.statNodeLocked(replaced); err == nil { // An eviction keeps the identity and the content.
+		if info, err := e.Stat(targetPath); err == nil && e.table.findByIdentity(e.volume, info.Identity) == replaced { // An eviction keeps the identity and the content.
 			e.reportChange(targetPath, location{}, false)
 			return nil
+		}
+		if isStatePath(sourcePath) {
+			defer e.detachOtherLinks(replaced)
 		}
 	}
 	if moved != nil {
@@ -120,16 +121,29 @@ func (e engineFilesystem) removeEntry(entryPath string, remove func(string) erro
 	}
 	e.volume.pathLock.Lock()
 	defer e.volume.pathLock.Unlock()
-	at, wasKnown := e.findLocation(entryPath), e.findNode(entryPath) != nil
+	at, removed := e.findLocation(entryPath), e.findNode(entryPath)
 	if err := e.volume.checkScannedLocked(entryPath); err != nil {
 		return err
 	} else if err := remove(entryPath); err != nil {
 		return err
 	}
-	if e.reportChange(entryPath, at, wasKnown); wasKnown {
+	if e.reportChange(entryPath, at, removed != nil); removed != nil {
 		e.table.detachEntry(at)
+		e.detachOtherLinks(removed)
 	}
 	return nil
+}
+
+// detachOtherLinks follows the replacement or removal of one name of target. Until its invalidation, the kernel still resolves that name
+// to target, and an open would reach another hard link. A node without a name gives ESTALE instead, and the kernel looks up the name again.
+func (e engineFilesystem) detachOtherLinks(target *node) {
+	if target.kind != localfs.KindFile || len(e.table.listHandles(target)) > 0 { // The writes of a handle are reported by name.
+		return
+	}
+	for _, at := range e.table.listLocations(target) {
+		e.table.detachEntry(at)
+		e.volume.filesystem.invalidations.addEntry(at)
+	}
 }
 
 func (e engineFilesystem) RemoveFile(filePath string) error {
@@ -182,6 +196,11 @@ func (e engineFilesystem) SetModifiedTime(entryPath string, modifiedTime int64) 
 }
 
 func (e engineFilesystem) SetPermissions(entryPath string, permissions fs.FileMode) error {
+	e.volume.modeMutex.Lock()
+	defer e.volume.modeMutex.Unlock()
+	if info, _ := e.Stat(entryPath); isMarkedIncomplete(info) { // SetPermissions reports the error.
+		permissions |= fs.ModeSticky
+	}
 	return e.reportAttributes(entryPath, e.Filesystem.SetPermissions(entryPath, permissions))
 }
 
@@ -192,5 +211,5 @@ func (e engineFilesystem) IsOpen(filePath string, usage localfs.Usage) bool {
 	if usage != localfs.OpenForUpdate {
 		return e.Filesystem.IsOpen(filePath, usage)
 	}
-	return slices.ContainsFunc(e.table.listHandles(e.findNode(filePath)), func(opened *handle) bool { return opened.accessMode == unix.O_RDWR })
+	return slices.ContainsFunc(e.table.listHandles(e.findNode(filePath)), (*handle).isMappable)
 }

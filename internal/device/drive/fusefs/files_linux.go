@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"sync/atomic"
 	"syscall"
 
@@ -83,6 +84,9 @@ func (v *Volume) openNode(request *requestContext, target *node, accessMode int)
 	}
 	if opened.isStub.Store(opened.placeholder != nil); opened.placeholder != nil && accessMode == unix.O_RDONLY {
 		opened.reader = v.newReader(target, *opened.placeholder)
+	}
+	if opened.isWritable() && isMarkedIncomplete(info) {
+		target.lostWrites.adoptMark(info.Size)
 	}
 	v.addHandleLocked(opened)
 	return opened, nil
@@ -257,14 +261,26 @@ func (f *Filesystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}
 		return nil
 	})
-	if length > 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 {
-		err = nil // The program gets a short write, and the error at its next one. The writeback of a mapping has no next one.
+	opened.recordRewrite(byteRange{int64(in.Offset), int64(in.Offset) + int64(length)})
+	switch isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0; {
+	case isWriteback && err != nil:
+		opened.recordLostWrite(byteRange{int64(in.Offset) + int64(length), int64(in.Offset) + int64(len(data))})
+	case !isWriteback && in.Flags&unix.O_DSYNC != 0 && length > 0: // O_SYNC includes that bit. The kernel sends no fsync after a direct write.
+		err = opened.syncFile(in.Flags&unix.O_SYNC != unix.O_SYNC)
+	case length > 0:
+		err = nil // The program gets a short write, and the error at its next one.
 	}
 	return uint32(length), f.finishRequest(request, err)
 }
 
 func (v *Volume) truncateFile(request *requestContext, opened *handle, size int64) error {
-	return v.changeFile(request, opened, size == 0, func(descriptor int) error { return unix.Ftruncate(descriptor, size) })
+	return v.changeFile(request, opened, size == 0, func(descriptor int) error {
+		err := unix.Ftruncate(descriptor, size)
+		if err == nil {
+			opened.recordRewrite(byteRange{size, math.MaxInt64})
+		}
+		return err
+	})
 }
 
 // truncateNode uses a handle of its own if opened is nil.
@@ -294,12 +310,16 @@ func (f *Filesystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 // Fsync implements fuse.RawFileSystem. It makes the file durable on this device; "tessera status --wait" waits for the server.
 func (f *Filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	const dataOnlyFlag = 1
-	opened, syncFile := f.table.getHandle(in.Fh), unix.Fsync
-	if in.FsyncFlags&dataOnlyFlag != 0 {
-		syncFile = unix.Fdatasync
+	return f.convertError(f.table.getHandle(in.Fh).syncFile(in.FsyncFlags&dataOnlyFlag != 0))
+}
+
+func (h *handle) syncFile(isDataOnly bool) error {
+	syncDescriptor := unix.Fsync
+	if isDataOnly {
+		syncDescriptor = unix.Fdatasync
 	}
-	if err := syncFile(opened.descriptor); err != nil {
-		return f.convertError(err)
+	if err := syncDescriptor(h.descriptor); err != nil {
+		return err
 	}
-	return f.convertError(opened.node.volume.syncHydration(opened.node))
+	return h.node.volume.syncHydration(h.node)
 }

@@ -25,6 +25,7 @@ type node struct {
 	// mayBeCached means that the kernel may have pages of the file, and can serve a read without a request.
 	mayBeCached atomic.Bool
 	io          ioState
+	lostWrites  lostWrites
 	// hydrationMutex allows one download of the file at a time.
 	hydrationMutex sync.Mutex
 	// hasUnsyncedHydration means that a power loss could bring the stub back.
@@ -107,6 +108,13 @@ func (t *nodeTable) getPath(target *node) (path string, identity uint64, err err
 		}
 	}
 	return "", 0, syscall.ESTALE
+}
+
+// findByIdentity returns nil if no node of volume has identity.
+func (t *nodeTable) findByIdentity(volume *Volume, identity uint64) *node {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.identities[identityKey{volume, identity}]
 }
 
 // listLocations returns the names by which the kernel knows target.
@@ -309,7 +317,7 @@ func (t *nodeTable) listMappableNodes() (ids []uint64) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, opened := range t.handles {
-		if opened.accessMode == syscall.O_RDWR {
+		if opened.isMappable() {
 			ids = append(ids, opened.node.id)
 		}
 	}

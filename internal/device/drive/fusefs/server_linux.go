@@ -50,7 +50,8 @@ type Filesystem struct {
 	canMapDirectFiles bool
 	// isDetached is set when Serve unmounts, after it has written the dirty pages.
 	isDetached atomic.Bool
-	server     *fuse.Server
+	// server is set by Serve. Engines may run before that.
+	server atomic.Pointer[fuse.Server]
 
 	lastDirectoryHandleID atomic.Uint64
 	directoryHandles      sync.Map
@@ -77,7 +78,7 @@ func (f *Filesystem) Serve(ctx context.Context, mountpoint string, onMounted fun
 	if err != nil {
 		return fmt.Errorf("mount %s, which needs /dev/fuse and the package fuse3: %w", mountpoint, err)
 	}
-	f.server = server
+	f.server.Store(server)
 	f.canMapDirectFiles = server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	servingContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
@@ -110,12 +111,5 @@ func (f *Filesystem) releaseAllHandles() {
 	f.table.mutex.RUnlock()
 	for _, id := range ids {
 		f.Release(nil, &fuse.ReleaseIn{Fh: id})
-	}
-}
-
-// FlushMappings puts into the backing directories what processes have written through mappings. The drive must have been mounted.
-func (f *Filesystem) FlushMappings() {
-	for _, id := range f.table.listMappableNodes() {
-		f.server.InodeNotify(id, 0, 0) // The kernel writes dirty pages before it drops them.
 	}
 }

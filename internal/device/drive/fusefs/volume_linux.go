@@ -50,6 +50,8 @@ type Volume struct {
 	// tracker belongs to the running engine, and is nil if there is none.
 	tracker     atomic.Pointer[Tracker]
 	handleCount atomic.Int64
+	// modeMutex keeps a change of permissions from dropping the mark of an incomplete file.
+	modeMutex sync.Mutex
 
 	openMutex sync.Mutex
 	isOpen    atomic.Bool

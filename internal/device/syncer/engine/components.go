@@ -95,7 +95,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.state, e.trees, e.scanner = state, state.Trees, scanner.New(config.Filesystem, state.Trees)
 	e.transfers = &transfer.Manager{
 		Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem, Database: config.Database, LookupPath: e.trees.LookupLocalPath,
-		ReadCache: config.Stubs.GetReadCache(), FindHydratedList: config.Stubs.FindHydratedList,
+		ReadCache: config.Stubs.GetReadCache(), FindHydratedList: config.Stubs.FindHydratedList, PrepareHash: config.PrepareHash,
 	}
 	e.lostChanges = fork.NewTracker(e.trees, &state.LostChanges, config.Database)
 	e.retained = retention.NewStore(retention.Config{

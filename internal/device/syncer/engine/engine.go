@@ -104,6 +104,8 @@ type Config struct {
 	Budget *stub.Budget
 	// InstallStaged is required with Stubs. It calls Stubs.InstallStaged, and moves the open descriptors of that stub to the content. Jobs call it too.
 	InstallStaged func(staged stub.Staged, stubPath string) error
+	// PrepareHash is that of transfer.Manager. Jobs call it.
+	PrepareHash func(info localfs.Info) error
 	// ListsOnDemand leaves each directory empty on disk until it is pinned, or WaitForListing is called for it.
 	ListsOnDemand bool
 	// MaxNodeCount, if not 0, replaces listings.DefaultMaxNodeCount, so that a simulation reaches it.
