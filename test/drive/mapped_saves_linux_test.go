@@ -53,8 +53,8 @@ func TestFailedWritebackBlocksTheUploadUntilTheFileIsRewritten(t *testing.T) {
 }
 
 // X301. A status request would write the dirty pages, so the test makes none.
+// It is not parallel, because each child process of another test would write them when it closes the inherited descriptor.
 func TestUploadOfAnOpenFileIncludesItsDirtyPages(t *testing.T) {
-	t.Parallel()
 	const pageSize, size = 4096, 1 << 20
 	ana, ben := createDevices(t, startCluster(t), "pages")
 	original, expected := strings.Repeat("1", size), strings.Repeat("2", size)
