@@ -1,5 +1,7 @@
 # WebDAV without replacing unseen revisions
 
+This page describes the design of 7b4767fc. [Deletions](webdav-deletions.md) replaced its restoring of removed files, and [late requests](webdav-late-requests.md) were added later.
+
 ## Problem
 
 rclone, phones and file managers speak WebDAV, whose `PUT` overwrites unconditionally. No interface of Tessera may do that.

@@ -3,7 +3,6 @@ package webdav
 import (
 	"fmt"
 	"io"
-	"net/url"
 	"strings"
 	"testing"
 
@@ -18,19 +17,10 @@ const databaseHeader = "SQLite format 3\x00"
 func testUnseenDatabases(t *testing.T, f fixture) {
 	ben, oldDatabase, newDatabase := f.ben, databaseHeader+"old", databaseHeader+"new"
 	for name, removeOriginal := range map[string]func(d string){
-		"overwrite": func(d string) { ben.requireStatus(409, "DELETE", d+"c.db-wal", "") },
-		"delete": func(d string) {
-			ben.requireStatus(204, "DELETE", d+"c.db", "")
-			ben.requireStatus(204, "DELETE", d+"c.db-wal", "")
-		},
-		"delete-parent": func(d string) {
-			ben.requireStatus(204, "DELETE", d, "")
-			ben.requireStatus(201, "MKCOL", d, "")
-		},
-		"move": func(d string) {
-			ben.requireTransfer(201, "MOVE", d+"c.db", "old.db")
-			ben.requireTransfer(201, "MOVE", d+"c.db-wal", "old.db-wal")
-		},
+		"overwrite":     func(d string) { ben.requireStatus(403, "DELETE", d+"c.db-wal", "") },
+		"delete":        func(d string) { ben.requireStatus(403, "DELETE", d+"c.db", "") },
+		"delete-parent": func(d string) { ben.requireStatus(403, "DELETE", d, "") },
+		"move-log":      func(d string) { ben.requireTransfer(409, "MOVE", d+"c.db-wal", "old.db-wal") },
 	} {
 		d := name + "/"
 		f.ana.requireStatus(201, "MKCOL", d, "")
@@ -57,13 +47,9 @@ func testUnseenDatabases(t *testing.T, f fixture) {
 func testUnseenPackages(t *testing.T, f fixture) {
 	ben := f.ben
 	for name, removeOriginal := range map[string]func(d string){
-		"overwrite": func(string) {},
-		"delete":    func(d string) { ben.requireStatus(204, "DELETE", d+"deck.key", "") },
-		"move":      func(d string) { ben.requireTransfer(201, "MOVE", d+"deck.key", d+"bak") },
-		"delete-parent": func(d string) {
-			ben.requireStatus(204, "DELETE", d, "")
-			ben.requireStatus(201, "MKCOL", d, "")
-		},
+		"overwrite":     func(string) {},
+		"delete":        func(d string) { ben.requireStatus(403, "DELETE", d+"deck.key", "") },
+		"delete-parent": func(d string) { ben.requireStatus(403, "DELETE", d, "") },
 	} {
 		d := name + "/"
 		f.ana.requireStatus(201, "MKCOL", d, "")
@@ -76,7 +62,7 @@ func testUnseenPackages(t *testing.T, f fixture) {
 		ben.requireStatus(409, "PUT", d+"deck.key/added", "new")
 		ben.requireStatus(409, "MKCOL", d+"deck.key/added", "")
 		ben.requireStatus(409, "LOCK", d+"deck.key/added", lockBody)
-		ben.requireStatus(409, "DELETE", d+"deck.key/image", "")
+		ben.requireStatus(403, "DELETE", d+"deck.key/image", "")
 		ben.requireTransfer(409, "MOVE", d+"deck.key/image", d+"image")
 		ben.requireStatus(201, "MKCOL", d+"new.key", "")
 		ben.createFile(d+"new.key/index", "new")
@@ -102,7 +88,7 @@ func testSaveToBackupName(t *testing.T, f fixture) {
 	f.ben.requireTransfer(201, "MOVE", "cut.txt", "bak")
 	f.ana.requireStatus(204, "PUT", "bak", "concurrent", "If-Match", f.ana.requireStatus(200, "HEAD", "bak", "").Header.Get("ETag"))
 	f.ben.createFile("cut.txt", "new")
-	f.ben.requireStatus(409, "DELETE", "bak", "")
+	f.ben.requireStatus(403, "DELETE", "bak", "")
 	assert.Equal(t, contentByPath{"cut.txt": "new", "bak": "concurrent"}, f.ana.readFiles(""))
 	f.ana.requireStatus(204, "DELETE", "bak", "")
 }
@@ -110,26 +96,29 @@ func testSaveToBackupName(t *testing.T, f fixture) {
 func testCreationDuringSave(t *testing.T, f fixture) {
 	cy := newAgent(t, f.cluster, "cy")
 	require.NoError(t, f.ana.SetMember(t.Context(), f.namespace, cy.user, api.RoleEditor))
-	f.ana.createFile("deleted", "old")
-	f.ana.createFile("moved", "old")
-	f.ben.requireStatus(204, "DELETE", "deleted", "")
-	f.ben.requireTransfer(201, "MOVE", "moved", "bak")
-	cy.createFile("deleted", "first concurrent")
-	cy.requireStatus(204, "DELETE", "deleted", "")
-	cy.createFile("deleted", "concurrent")
-	cy.createFile("moved", "concurrent")
-	f.ben.createFile("deleted", "first")
-	f.ben.createFile("deleted", "new")
+	f.ana.createFile("cut.txt", "old")
+	f.ben.requireTransfer(201, "MOVE", "cut.txt", "bak")
+	cy.createFile("cut.txt", "concurrent")
 	f.ben.createFile("tmp", "new")
-	f.ben.requireTransfer(201, "MOVE", "tmp", "moved")
-	f.ben.requireStatus(204, "DELETE", "bak", "")
-	conflicts, err := f.ana.ListConflicts(t.Context(), f.namespace)
-	require.NoError(t, err)
-	var versions []string
-	for _, conflict := range conflicts {
-		versions = append(versions, conflict.Original.Path+" "+f.ana.requireStatus(200, "GET", url.PathEscape(conflict.Copy.Path), "").body)
+	f.ben.requireTransfer(201, "MOVE", "tmp", "cut.txt")
+	f.ben.requireStatus(403, "DELETE", "bak", "")
+	assert.Equal(t, contentByPath{"bak": "old", "cut.txt": "concurrent", "cut!.txt": "new"}, f.ana.readFiles(""))
+}
+
+// testMovedDatabases moves the files of another device's database one by one.
+func testMovedDatabases(t *testing.T, f fixture) {
+	for _, name := range []string{"a", "b"} {
+		f.ana.createFile(name+".db", databaseHeader+name)
 	}
-	assert.ElementsMatch(t, []string{"deleted old", "deleted new", "moved old", "moved new"}, versions)
+	f.ana.createFile("a.db-wal", "log of a")
+	f.ana.createFile("orphan.db-wal", "orphaned log")
+	f.ben.requireTransfer(409, "MOVE", "orphan.db-wal", "b.db-wal")
+	f.ben.requireTransfer(409, "MOVE", "a.db", "orphan.db")
+	f.ben.requireTransfer(201, "MOVE", "a.db", "c.db")
+	f.ben.requireTransfer(404, "MOVE", "a.db-wal", "b.db-wal")
+	f.ben.requireTransfer(201, "MOVE", "a.db-wal", "c.db-wal")
+	f.ben.requireTransfer(201, "MOVE", "c.db", "b.db")
+	assert.Equal(t, contentByPath{"b.db": databaseHeader + "b", "b!.db": databaseHeader + "a", "b!.db-wal": "log of a", "orphan.db-wal": "orphaned log"}, f.ana.readFiles(""))
 }
 
 func testExpectedLength(t *testing.T, f fixture) {

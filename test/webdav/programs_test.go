@@ -79,7 +79,7 @@ func testRcloneKeepsUnseenRevision(t *testing.T, f fixture) {
 	writeFiles(t, source, contentByPath{"cut.txt": "newer"})
 	output, err := f.ben.runRclone("copy", "--verbose", source, "tessera:campaign")
 	require.Error(t, err, output)
-	assert.Contains(t, output, "resolve that conflict")
+	assert.Contains(t, output, "has content from another device")
 	assert.Equal(t, contentByPath{"cut.txt": "old", "cut!.txt": "newer"}, f.ana.readFiles(""))
 	assert.Equal(t, 1, f.countConflicts(t))
 }

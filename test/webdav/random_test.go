@@ -9,11 +9,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 )
 
 var seedCount = flag.Int("seeds", 4, "number of random sequences of requests")
 
-// testRandomRequests checks that no sequence of requests without entity tags puts other bytes at the path of another device's file.
+// testRandomRequests sends requests without entity tags. Every file of the other device must stay current with its content,
+// a refused request must change nothing, and an accepted one nothing outside its paths and their conflict copies.
 func testRandomRequests(t *testing.T, f fixture) {
 	const requestCount = 25
 	paths, originalPaths := []string{"a", "b", "d", "d/a", "d/s", "d/s/a", "e", "e/a", "e/s", "e/s/a"}, []string{"a", "d/a", "d/s/a"}
@@ -28,8 +32,8 @@ func testRandomRequests(t *testing.T, f fixture) {
 		}
 		f.ben.createFile(root+"e/a", "own")
 		f.ben.createFile(root+"e/s/a", "own")
-		var trace []string
-		for len(trace) < requestCount {
+		originals, trace := f.listEntries(t, root), []string(nil)
+		for before := originals; len(trace) < requestCount; {
 			method, path, destination, body := methods[random.IntN(len(methods))], paths[random.IntN(len(paths))], paths[random.IntN(len(paths))], ""
 			if method == "PUT" {
 				body = fmt.Sprint("new ", len(trace))
@@ -38,11 +42,27 @@ func testRandomRequests(t *testing.T, f fixture) {
 			require.NoError(t, err)
 			require.Less(t, received.StatusCode, http.StatusInternalServerError, received.body)
 			trace = append(trace, fmt.Sprint(method, " ", path, " ", destination, " ", received.StatusCode))
-			for _, path := range originalPaths {
-				current, err := f.ana.trySend("GET", root+path, nil)
-				require.NoError(t, err)
-				require.True(t, current.StatusCode != http.StatusOK || current.body == path, "seed %d: %s has %q after\n%s", seed, path, current.body, strings.Join(trace, "\n"))
+			after, description := f.listEntries(t, root), fmt.Sprintf("seed %d:\n%s", seed, strings.Join(trace, "\n"))
+			for fileID, original := range originals {
+				require.True(t, original.Device != f.ana.ID || after[fileID].ContentID == original.ContentID, "%s is lost; %s", original.Path, description)
 			}
+			for fileID, entry := range before {
+				isNamed := strings.HasPrefix(entry.Path, root+path) || strings.HasPrefix(entry.Path, root+destination)
+				if received.StatusCode >= http.StatusBadRequest || !isNamed {
+					require.Equal(t, entry, after[fileID], description)
+				}
+			}
+			require.True(t, received.StatusCode < http.StatusBadRequest || len(after) == len(before), description)
+			before = after
 		}
 	}
+}
+
+func (f fixture) listEntries(t *testing.T, directory string) map[api.FileID]api.FileInfo {
+	entries := map[api.FileID]api.FileInfo{}
+	for file, err := range f.ana.List(t.Context(), f.namespace, client.Tree, client.Query{Path: strings.TrimSuffix(directory, "/")}) {
+		require.NoError(t, err)
+		entries[file.FileID] = file
+	}
+	return entries
 }

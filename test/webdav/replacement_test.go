@@ -22,8 +22,11 @@ type contentByPath = map[string]string
 func testUnseenRevisions(t *testing.T, f fixture) {
 	ben := f.ben
 	saves := map[string]func(d string){
-		"put":           func(d string) { ben.createFile(d+"cut.txt", "new") },
-		"put-case":      func(d string) { ben.createFile(d+"CUT.TXT", "new") },
+		"put": func(d string) { ben.createFile(d+"cut.txt", "new") },
+		"put-case": func(d string) {
+			ben.requireStatus(409, "PUT", d+"CUT.TXT", "other")
+			ben.createFile(d+"cut.txt", "new")
+		},
 		"put-any-match": func(d string) { ben.requireStatus(201, "PUT", d+"cut.txt", "new", "If-Match", "*") },
 		"put-twice":     func(d string) { ben.createFile(d+"cut.txt", ""); ben.createFile(d+"cut.txt", "new") },
 		"copy": func(d string) {
@@ -36,44 +39,23 @@ func testUnseenRevisions(t *testing.T, f fixture) {
 			ben.requireTransfer(201, "MOVE", d+"tmp", d+"cut.txt")
 		},
 		"delete-put": func(d string) {
-			ben.requireStatus(204, "DELETE", d+"cut.txt", "")
-			ben.requireStatus(201, "PUT", d+"cut.txt", "first", "If-None-Match", "*")
-			ben.requireStatus(409, "DELETE", d+"cut.txt", "")
+			ben.requireStatus(403, "DELETE", d+"cut.txt", "")
+			ben.requireStatus(412, "PUT", d+"cut.txt", "first", "If-None-Match", "*")
 			ben.createFile(d+"cut.txt", "new")
+			ben.requireStatus(403, "DELETE", d+"cut.txt", "")
 		},
-		"delete-lock-put": func(d string) {
-			ben.requireStatus(204, "DELETE", d+"cut.txt", "")
-			token := ben.requireStatus(201, "LOCK", d+"cut.txt", lockBody).Header.Get("Lock-Token")
+		"lock-put": func(d string) {
+			token := ben.requireStatus(200, "LOCK", d+"cut.txt", lockBody).Header.Get("Lock-Token")
+			ben.requireStatus(403, "DELETE", d+"cut.txt", "", "If", "("+token+")")
 			ben.requireStatus(201, "PUT", d+"cut.txt", "new", "If", "("+token+")")
 		},
 		"delete-parent-put": func(d string) {
-			ben.requireStatus(204, "DELETE", d, "")
-			ben.requireStatus(201, "MKCOL", d, "")
+			ben.requireStatus(403, "DELETE", d, "")
 			ben.createFile(d+"cut.txt", "new")
 		},
-		"delete-mkcol-delete-put": func(d string) {
-			ben.requireStatus(204, "DELETE", d+"cut.txt", "")
-			ben.requireStatus(201, "MKCOL", d+"cut.txt", "")
-			ben.requireStatus(204, "DELETE", d+"cut.txt", "")
-			ben.createFile(d+"cut.txt", "new")
-		},
-		"delete-mkcol-move": func(d string) {
-			ben.createFile(d+"tmp", "new")
-			ben.requireStatus(204, "DELETE", d+"cut.txt", "")
-			ben.requireStatus(201, "MKCOL", d+"cut.txt", "")
-			ben.requireTransfer(201, "MOVE", d+"tmp", d+"cut.txt")
-		},
-		"backup-move": func(d string) {
-			ben.createFile(d+"tmp", "new")
-			ben.requireTransfer(201, "MOVE", d+"cut.txt", d+"bak")
-			ben.requireTransfer(201, "MOVE", d+"tmp", d+"cut.txt", "Overwrite", "F")
-			assert.Equal(t, "old", ben.requireStatus(200, "GET", d+"bak", "").body)
-			ben.requireStatus(204, "DELETE", d+"bak", "")
-		},
-		"backup-delete-put": func(d string) {
-			ben.requireTransfer(201, "MOVE", d+"cut.txt", d+"bak")
-			ben.requireStatus(204, "DELETE", d+"bak", "")
-			ben.createFile(d+"cut.txt", "new")
+		"davfs2": func(d string) {
+			etag := ben.requireStatus(200, "HEAD", d+"cut.txt", "").Header.Get("ETag")
+			ben.requireStatus(201, "PUT", d+"cut.txt", "new", "If-Match", etag, "User-Agent", "davfs2/1.6.1 neon/0.32.5")
 		},
 		"move-back-put": func(d string) {
 			ben.requireTransfer(201, "MOVE", d+"cut.txt", d+"bak")
@@ -147,21 +129,12 @@ func testSeenRevisions(t *testing.T, f fixture) {
 func testUnseenDirectories(t *testing.T, f fixture) {
 	for name, removeOriginal := range map[string]func(d string){
 		"overwrite": func(string) {},
-		"delete":    func(d string) { f.ben.requireStatus(204, "DELETE", d+"deck", "") },
-		"move":      func(d string) { f.ben.requireTransfer(201, "MOVE", d+"deck", d+"bak") },
-		"empty":     func(d string) { f.ben.requireStatus(204, "DELETE", d+"deck/slide", "") },
-		"empty-delete": func(d string) {
-			f.ben.requireStatus(204, "DELETE", d+"deck/slide", "")
-			f.ben.requireStatus(204, "DELETE", d+"deck", "")
-		},
-		"empty-file": func(d string) {
-			f.ben.requireStatus(204, "DELETE", d+"deck/slide", "")
-			f.ben.requireStatus(204, "DELETE", d+"deck", "")
-			f.ben.createFile(d+"deck", "own")
-		},
-		"move-out-delete": func(d string) {
-			f.ben.requireTransfer(201, "MOVE", d+"deck/slide", "backup")
-			f.ben.requireStatus(204, "DELETE", d+"deck", "")
+		"delete":    func(d string) { f.ben.requireStatus(403, "DELETE", d+"deck", "") },
+		"empty":     func(d string) { f.ben.requireStatus(403, "DELETE", d+"deck/slide", "") },
+		"move-back": func(d string) {
+			f.ben.requireTransfer(201, "MOVE", d+"deck", d+"bak")
+			f.ben.requireStatus(403, "DELETE", d+"bak", "")
+			f.ben.requireTransfer(201, "MOVE", d+"bak", d+"deck")
 		},
 	} {
 		d := name + "/"
@@ -174,12 +147,16 @@ func testUnseenDirectories(t *testing.T, f fixture) {
 		f.ben.requireTransfer(201, "MOVE", d+"tmp", d+"deck")
 		assert.Equal(t, contentByPath{"deck/slide": "old", "deck!/slide": "new"}, f.ana.readFiles(d), name)
 	}
-	assert.Equal(t, 7, f.countConflicts(t))
+	assert.Equal(t, 4, f.countConflicts(t))
+
+	// A second conflict copy does not replace the first.
+	f.ben.requireStatus(201, "MKCOL", "tmp", "")
+	f.ben.requireTransfer(201, "MOVE", "tmp", "overwrite/deck")
+	assert.Equal(t, contentByPath{"deck/slide": "old", "deck!/slide": "new"}, f.ana.readFiles("overwrite/"))
 }
 
 func testRestart(t *testing.T, f fixture) {
 	f.ana.createFile("cut.txt", "old")
-	f.ben.requireStatus(204, "DELETE", "cut.txt", "")
 	token := f.ben.requireStatus(201, "LOCK", "locked", lockBody).Header.Get("Lock-Token")
 	f.ben.requireStatus(207, "PROPPATCH", "", fmt.Sprintf(propertyBody, "red"))
 	nodes := slices.Concat(f.cluster.ListNodes(node.RoleGateway), f.cluster.ListNodes(node.RoleMetadata))
@@ -194,6 +171,7 @@ func testRestart(t *testing.T, f fixture) {
 			return err == nil && strings.Contains(received.body, ">red<")
 		})
 	}
+	f.ben.requireStatus(403, "DELETE", "cut.txt", "")
 	f.ben.createFile("cut.txt", "new")
 	f.ben.requireStatus(423, "PUT", "locked", "no token")
 	f.ben.requireStatus(204, "PUT", "locked", "token", "If", "("+token+")")
@@ -216,17 +194,16 @@ func testSaveDuringUpload(t *testing.T, f fixture) {
 	received, err := f.ben.trySend("PUT", "cut.txt", reader, "Expect", "100-continue")
 	require.NoError(t, err)
 	require.Equal(t, 201, received.StatusCode, received.body)
-	assert.Empty(t, received.Header.Get("ETag"))
+	f.ben.requireStatus(412, "PUT", "cut.txt", "stale", "If-Match", received.Header.Get("ETag"))
 	assert.Equal(t, "concurrent", f.ana.requireStatus(200, "GET", "cut.txt", "").body)
 	assert.True(t, content == f.ana.requireStatus(200, "GET", received.Header.Get("Location"), "").body, "content of the conflict copy")
 }
 
 func testInterruptedUpload(t *testing.T, f fixture) {
 	f.ana.createFile("own", "old")
-	f.ben.createFile("deleted", "old")
-	f.ana.requireStatus(204, "DELETE", "deleted", "")
+	f.ben.createFile("unseen", "old")
 	authorization := f.ana.requireStatus(200, "HEAD", "own", "").Request.Header.Get("Authorization")
-	for _, path := range []string{"own", "deleted", "absent"} {
+	for _, path := range []string{"own", "unseen", "absent"} {
 		for _, remainder := range []string{"Content-Length: 10\r\n\r\nhalf", "Content-Length: 9000000\r\n\r\n" + strings.Repeat("x", 1500000), "Transfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n"} {
 			connection, err := net.Dial("tcp", strings.TrimPrefix(f.cluster.Gateways[0], "http://"))
 			require.NoError(t, err)
@@ -239,5 +216,5 @@ func testInterruptedUpload(t *testing.T, f fixture) {
 			assert.Regexp(t, `^HTTP/1.1 (400|503) `, string(response))
 		}
 	}
-	assert.Equal(t, contentByPath{"own": "old"}, f.ana.readFiles(""))
+	assert.Equal(t, contentByPath{"own": "old", "unseen": "old"}, f.ana.readFiles(""))
 }

@@ -32,19 +32,31 @@ func TestWebDAV(t *testing.T) {
 		"seen revisions":                  testSeenRevisions,
 		"unseen directories":              testUnseenDirectories,
 		"unseen databases":                testUnseenDatabases,
-		"unseen packages":                 testUnseenPackages,
-		"save to a backup name":           testSaveToBackupName,
-		"expected length":                 testExpectedLength,
-		"creation during a save":          testCreationDuringSave,
-		"random requests":                 testRandomRequests,
-		"save during an upload":           testSaveDuringUpload,
-		"interrupted upload":              testInterruptedUpload,
-		"locks":                           testLocks,
-		"lock expiry":                     testLockExpiry,
-		"access":                          testAccess,
-		"reads":                           testReads,
-		"large directory":                 testLargeDirectory,
-		"invalid requests":                testInvalidRequests,
+		"moved databases":                 testMovedDatabases,
+		"unconfirmed client":              testUnconfirmedClient,
+		"trash":                           testTrash,
+		"deletion of a large directory":   testLargeDeletion,
+		"save after a rename":             testSaveAfterRename,
+		"new directory at a vacated name": testNewDirectoryAtVacatedName,
+		"spellings":                       testSpellings,
+		"rclone keeps files that it cannot replace": testRcloneKeepsFilesThatItCannotReplace,
+		"rclone renames by case":                    testRcloneRenamesByCase,
+		"unmodified since":                          testUnmodifiedSince,
+		"entity tag of another namespace":           testETagOfAnotherNamespace,
+		"unescaped destination":                     testUnescapedDestination,
+		"unseen packages":                           testUnseenPackages,
+		"save to a backup name":                     testSaveToBackupName,
+		"expected length":                           testExpectedLength,
+		"creation during a save":                    testCreationDuringSave,
+		"random requests":                           testRandomRequests,
+		"save during an upload":                     testSaveDuringUpload,
+		"interrupted upload":                        testInterruptedUpload,
+		"locks":                                     testLocks,
+		"lock expiry":                               testLockExpiry,
+		"access":                                    testAccess,
+		"reads":                                     testReads,
+		"large directory":                           testLargeDirectory,
+		"invalid requests":                          testInvalidRequests,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -148,7 +160,7 @@ func (a *agent) readFiles(directory string) map[string]string {
 }
 
 func (f fixture) countConflicts(t *testing.T) int {
-	conflicts, err := f.ana.ListConflicts(t.Context(), f.namespace)
+	conflicts, err := f.ana.ListConflictsAndMarks(t.Context(), f.namespace)
 	require.NoError(t, err)
 	return len(conflicts)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 	"github.com/tessera-drive/tessera/internal/gateway/webdav"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
@@ -23,6 +24,8 @@ const (
 )
 
 var errNoBasicCredential = api.NewProblem(api.CodeUnauthenticated, "WebDAV needs HTTP Basic authentication with the user's name and a device token of that user")
+
+var errClientUnconfirmed = api.NewProblem(api.CodeUnavailable, "the client's connection did not acknowledge a probe, so the request may be abandoned and was ended")
 
 func init() {
 	for _, method := range webdav.ListMethods() {
@@ -99,6 +102,13 @@ func serveWebDAV(h *Handler, ctx context.Context, call *call) error {
 type webDAVExchange struct{ *call }
 
 func (e webDAVExchange) ReadBody(limit int64) ([]byte, error) { return e.readBody(limit) }
+
+func (e webDAVExchange) ConfirmClientIsWaiting(ctx context.Context) error {
+	if !httpstream.ConfirmPeer(ctx, e.request) {
+		return errClientUnconfirmed
+	}
+	return e.checkClientIsWaiting()
+}
 
 func (e webDAVExchange) ServeFile(ctx context.Context, file api.FileInfo, etag string) error {
 	e.etag = etag

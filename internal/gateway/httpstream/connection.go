@@ -21,6 +21,7 @@ type connection struct {
 	isClosed        atomic.Bool
 	hasFailedWrite  atomic.Bool
 	handshakeCredit admission.Credit
+	probe           peerProbe
 
 	idleElement *list.Element // guarded by listener.mu
 }
@@ -34,7 +35,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	if c.hasFailedWrite.Load() {
 		return 0, net.ErrClosed
 	}
-	count, err := c.Conn.Write(data)
+	count, err := c.writeAfterProbe(data)
 	if err != nil {
 		c.hasFailedWrite.Store(true)
 	}

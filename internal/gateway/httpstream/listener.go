@@ -140,6 +140,7 @@ func (l *Listener) submitConnection(ready net.Conn) {
 // trackState is the http.Server.ConnState that maintains idleConnections.
 func (l *Listener) trackState(served net.Conn, state http.ConnState) {
 	accepted := unwrapConnection(served)
+	accepted.probe.observeState(state)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if accepted.idleElement != nil {

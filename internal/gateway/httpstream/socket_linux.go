@@ -5,6 +5,8 @@ import (
 	"math"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // writeAvailable writes as much of data as the socket buffer accepts. The socket
@@ -46,4 +48,14 @@ func (c *connection) hasPeerClosed() (hasClosed bool) {
 		hasClosed = count == 0 || errors.Is(err, syscall.ECONNRESET)
 	})
 	return hasClosed || err != nil
+}
+
+// countUnacknowledgedBytes returns the length of the send queue. It is 0 for a closed connection.
+func (c *connection) countUnacknowledgedBytes() (byteCount uint64, isSupported bool) {
+	_ = c.raw.Control(func(descriptor uintptr) {
+		if length, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ); err == nil {
+			byteCount = uint64(length)
+		}
+	})
+	return byteCount, true
 }

@@ -14,3 +14,5 @@ func GetDefaultConnectionLimit() int64 { return math.MaxInt32 }
 
 // hasPeerClosed leaves the detection to the next read.
 func (c *connection) hasPeerClosed() bool { return false }
+
+func (c *connection) countUnacknowledgedBytes() (byteCount uint64, isSupported bool) { return 0, false }

@@ -2,6 +2,7 @@ package webdav
 
 import (
 	"context"
+	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
@@ -60,6 +61,9 @@ func (r *Request) resolveURL(ctx context.Context, rawURL string) (path string, i
 	if err != nil || rawURL == "" {
 		return "", false, api.NewProblem(api.CodeInvalidRequest, "%.200q in the Destination or If header is not a URL", rawURL)
 	}
+	if strings.ContainsAny(rawURL, "#?") {
+		return "", false, api.NewProblem(api.CodeInvalidRequest, `%.200q in the Destination or If header has a fragment or a query; write "#" as %%23 and "?" as %%3F`, rawURL)
+	}
 	namespace, path, _ := SplitPath(parsed.Path)
 	if namespace == r.namespace || namespace == "" {
 		return path, namespace != "", nil
@@ -80,16 +84,24 @@ func (r *Request) isSubmitted(expected condition) bool {
 	return slices.ContainsFunc(r.conditions, func(list conditionList) bool { return slices.Contains(list.conditions, expected) })
 }
 
-// hasCurrentETag reports whether the request names the current revision of target, and so has seen it.
-func (r *Request) hasCurrentETag(target *resource) bool {
-	etag := r.formatETag(target.File)
-	return etag != "" && (slices.Contains(r.listHeaderTags("If-Match"), etag) || r.isSubmitted(condition{etag: etag}))
+// checkUnmodifiedSince evaluates If-Unmodified-Since. A later save can have an earlier mtime, so
+// the time of the commit counts too, unless the date is the Last-Modified of target.
+func (r *Request) checkUnmodifiedSince(target *resource) error {
+	date, err := http.ParseTime(r.HTTP.Header.Get("If-Unmodified-Since"))
+	if err != nil || target.File == nil || len(r.HTTP.Header.Values("If-Match")) > 0 {
+		return nil //nolint:nilerr // RFC 9110, section 13.1.4, ignores an invalid date.
+	}
+	if modifiedSeconds := target.File.GetModifiedTime().Unix(); modifiedSeconds != date.Unix() && max(modifiedSeconds, target.File.Time.Unix()) > date.Unix() {
+		return api.NewProblem(api.CodeConflict, "%q has changed after the date in If-Unmodified-Since", target.path)
+	}
+	return nil
 }
 
-// checkConditions evaluates If-Match, If-None-Match and If. target is at the request's URL. If-Match may name the destination of a COPY or MOVE instead.
+// checkConditions evaluates If-Unmodified-Since, If-Match, If-None-Match and If. target is at the request's URL.
+// If-Match may name the destination of a COPY or MOVE instead.
 func (r *Request) checkConditions(ctx context.Context, target *resource, others ...*resource) error {
-	if r.hasRestored {
-		return nil
+	if err := r.checkUnmodifiedSince(target); err != nil {
+		return err
 	}
 	known := append([]*resource{target}, others...)
 	isListed := func(tags []string, candidate *resource) bool {

@@ -29,75 +29,64 @@ func (r *Request) checkPackage(ctx context.Context, target *resource) error {
 	return api.NewProblem(api.CodeInvalidState, "the package %q has files from another device, and is valid only as a whole; save this version under another name", rootPath)
 }
 
-// restoreDisplacedPackage gives errRestored after it has returned an unseen package to target, from which the device removed it.
-func (r *Request) restoreDisplacedPackage(ctx context.Context, target *resource) error {
-	if !names.IsPackage(path.Base(target.path)) {
-		return nil
-	}
-	root, err := r.Shards.DescribePackage(ctx, r.Caller.Scope, target.path)
-	if err != nil || root.File != nil || root.Displaced == nil || root.Displaced.Kind != api.KindDirectory {
-		return err
-	}
-	return r.restoreDisplaced(ctx, &resource{root, target.path})
+// isDatabaseLog reports whether the sibling of database that is called logName is its log.
+func (r *Request) isDatabaseLog(ctx context.Context, database *resource, logName string) (bool, error) {
+	return api.ConfirmDatabaseLog(logName, []api.FileInfo{*database.File}, nil, func(file api.FileInfo) ([]byte, error) {
+		return r.Files.ReadFileHeader(ctx, r.Caller, file)
+	})
 }
 
 // checkDatabase refuses a change of target if that is the log of a database that the device has not seen.
-// Unless isRemoval is set, that includes a displaced database, which returns when its path is created.
-func (r *Request) checkDatabase(ctx context.Context, target *resource, isRemoval bool) error {
+func (r *Request) checkDatabase(ctx context.Context, target *resource) error {
 	directory, name := path.Split(target.path)
 	databaseName := companions.GetPrimaryName(name)
 	if !names.IsDatabaseLog(name) || databaseName == name || r.hasCurrentETag(target) {
 		return nil
 	}
 	database, err := r.describePath(ctx, directory+databaseName, true)
-	if err != nil {
+	if err != nil || database.File == nil || r.hasSeen(database) {
 		return err
 	}
-	unseen := database.Displaced
-	if database.File != nil || isRemoval {
-		unseen = database.File
-	}
-	if unseen == nil || r.hasSeen(database) {
-		return nil
-	}
-	isLog, err := api.ConfirmDatabaseLog(name, []api.FileInfo{*unseen}, nil, func(file api.FileInfo) ([]byte, error) {
-		return r.Files.ReadFileHeader(ctx, r.Caller, file)
-	})
-	if err != nil || !isLog {
+	if isLog, err := r.isDatabaseLog(ctx, database, name); err != nil || !isLog {
 		return err
 	}
-	return api.NewProblem(api.CodeInvalidState, "%q is the log of the database %q from another device, and a change of the log alone would corrupt it; save both files under another name",
-		target.path, database.path)
+	return api.NewProblem(api.CodeInvalidState, "%q is the log of the database %q from another device, and a change of the log alone would corrupt it; "+
+		"save both files under another name, or move the database, which its log follows", target.path, database.path)
 }
 
-// checkDocument refuses new content at target, or with isRemoval its deletion, if target is a part of an unseen document.
-func (r *Request) checkDocument(ctx context.Context, target *resource, isRemoval bool) error {
+// checkDocument refuses a change of target if that is a part of an unseen document.
+func (r *Request) checkDocument(ctx context.Context, target *resource) error {
 	if err := r.checkPackage(ctx, target); err != nil {
 		return err
 	}
-	return r.checkDatabase(ctx, target, isRemoval)
+	return r.checkDatabase(ctx, target)
 }
 
-// planCompanionRestoration returns the operations that restore the displaced companions of the displaced version of primary.
-func (r *Request) planCompanionRestoration(ctx context.Context, primary *resource) (operations []api.Operation, err error) {
-	if primary.Displaced.Kind != api.KindFile {
+// planLogMoves returns the operations that make the logs of source follow it to selected, if it is an unseen database.
+func (r *Request) planLogMoves(ctx context.Context, source *resource, selected destination) (operations []api.Operation, err error) {
+	if source.isDirectory() || r.hasSeen(source) {
 		return nil, nil
 	}
-	directory, name := path.Split(primary.path)
-	for _, companionName := range companions.ListCompanionNames(name) {
-		if api.ValidatePath(directory+companionName) != nil {
+	for _, suffix := range api.DatabaseLogSuffixes {
+		if api.ValidatePath(source.path+suffix) != nil {
 			continue
 		}
-		companion, err := r.describePath(ctx, directory+companionName, true)
+		log, err := r.describePath(ctx, source.path+suffix, true)
+		isLog := err == nil && log.File != nil && log.File.Kind == api.KindFile
+		if isLog {
+			isLog, err = r.isDatabaseLog(ctx, source, path.Base(log.path))
+		}
 		if err != nil {
 			return nil, err
 		}
-		if companion.File != nil || !companion.hasDisplaced(uploadedFile, false) {
-			continue
-		}
-		if seq := min(primary.DisplacedSeq, companion.DisplacedSeq); max(primary.Displaced.Revision, companion.Displaced.Revision) <= seq {
-			operations = append(operations, companion.planRestoration(seq)...)
+		if isLog {
+			operations = append(operations, newMoveOperation(log, selected.ParentID, path.Base(selected.path)+suffix))
 		}
 	}
 	return operations, nil
+}
+
+// hasFollowedDatabase reports whether the log that was at source is already at requested, where planLogMoves has put it.
+func hasFollowedDatabase(source, requested *resource) bool {
+	return source.File == nil && source.Moved != nil && source.Moved.Path == requested.path && names.IsDatabaseLog(source.path)
 }

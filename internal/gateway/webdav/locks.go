@@ -84,11 +84,8 @@ func (r *Request) lockResource(ctx context.Context) error {
 
 // createEmptyFile occupies target, as RFC 4918 requires for the lock of an unmapped URL.
 func (r *Request) createEmptyFile(ctx context.Context, target *resource) error {
-	if err := cmp.Or(r.checkLeases(target, true), r.checkDocument(ctx, target, false)); err != nil {
+	if err := cmp.Or(r.checkLeases(target, true), r.checkDocument(ctx, target)); err != nil {
 		return err
-	}
-	if target.hasDisplaced(uploadedFile, false) {
-		return r.restoreDisplaced(ctx, target)
 	}
 	result, err := r.commitOperations(ctx, destination{resource: target}.addressOperation(api.Operation{Op: api.OpPut}))
 	if err == nil {

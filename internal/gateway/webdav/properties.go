@@ -152,7 +152,6 @@ func (r *Request) visitNamespaces(ctx context.Context, depth string, visit func(
 	return err
 }
 
-// visitEntries builds each href on the requested spelling of the path, because clients match hrefs with their request.
 func (r *Request) visitEntries(ctx context.Context, depth string, visit func(member) error) error {
 	target, err := r.describeExisting(ctx, r.path, false)
 	if err != nil {
@@ -178,7 +177,7 @@ func (r *Request) visitEntries(ctx context.Context, depth string, visit func(mem
 				r.prepareLeases(file, states[index])
 				err = visit(member{
 					Request: r, file: file, name: path.Base(file.Path), properties: states[index].Properties, leases: slices.Concat(states[index].Leases, inherited),
-					href: formatHref(r.namespace, path.Join(r.path, strings.TrimPrefix(file.Path, target.File.Path+"/")), file.Kind == api.KindDirectory),
+					href: formatHref(r.namespace, file.Path, file.Kind == api.KindDirectory),
 				})
 			}
 			if err != nil {

@@ -66,10 +66,8 @@ func (r *Request) putFile(ctx context.Context) error {
 	if err := retryStale(func() error { return u.storeBody(ctx, attributes) }); err != nil {
 		return err
 	}
-	// The tag of a conflict copy is not one of the requested URL.
-	if u.destination.conflictOf == 0 {
-		r.Writer.Header()["ETag"] = []string{r.formatETag(&u.file)}
-	}
+	// The tag of a conflict copy keeps a client from asking for that of the original, and caching its own bytes under it.
+	r.Writer.Header()["ETag"] = []string{r.formatETag(&u.file)}
 	return r.writeOutcome(u.destination, u.destination.File != nil)
 }
 
@@ -86,7 +84,7 @@ func (u *upload) describeTarget(ctx context.Context) (err error) {
 	if err := u.checkLeases(u.target, u.target.File == nil); err != nil {
 		return err
 	}
-	return u.checkDocument(ctx, u.target, false)
+	return u.checkDocument(ctx, u.target)
 }
 
 // storeBody gives a staleError only while the body is unread.
@@ -116,12 +114,12 @@ func (u *upload) commitContent(ctx context.Context, content api.Operation, commi
 			return err
 		}
 	}
-	if u.target.hasDisplaced(uploadedFile, false) {
-		return u.restoreDisplaced(ctx, u.target)
-	}
 	// A device that sends the current bytes has seen them.
 	u.target.IsSeen = u.target.IsSeen || hasContent(u.target.File, content)
-	if u.destination, err = u.prepareDestination(ctx, u.target); err != nil {
+	if u.destination, err = u.selectDestination(ctx, u.target, true); err != nil {
+		return err
+	}
+	if err := u.Exchange.ConfirmClientIsWaiting(ctx); err != nil { // See commitOperations.
 		return err
 	}
 	content.IsExecutable = u.target.File != nil && u.target.File.IsExecutable

@@ -5,11 +5,15 @@ import (
 	"context"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
+
+// operationsPerPage keeps a commit of many files within api.MaxRefsPerCommit, unless they average over 128 blocks.
+const operationsPerPage = 256
 
 var errRoot = api.NewProblem(api.CodeForbidden, "the root directory of a namespace cannot be deleted, moved, copied or replaced")
 
@@ -28,9 +32,6 @@ func (r *Request) createCollection(ctx context.Context) error {
 		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true), r.checkPackage(ctx, target)); err != nil {
 			return err
 		}
-		if err := r.restoreDisplacedPackage(ctx, target); err != nil {
-			return err
-		}
 		if _, err := r.commitOperations(ctx, destination{resource: target}.addressOperation(api.Operation{Op: api.OpMkdir})); err != nil {
 			return err
 		}
@@ -47,21 +48,16 @@ func (r *Request) deleteResource(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true), r.checkDocument(ctx, target, true)); err != nil {
+		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true)); err != nil {
 			return err
 		}
-		if target.ChangedBackupOf != "" && !r.hasCurrentETag(target) {
-			return api.NewProblem(api.CodeInvalidState, "%q has a save from another device that followed its renaming from %q, and the new %[2]q lacks that save", r.path, target.ChangedBackupOf)
-		}
-		// rclone deletes a file that has another size after its upload, as the original of a conflict copy has.
-		conflictCopy, err := r.selectDestination(ctx, target)
-		if err != nil {
+		if err := r.checkDeletion(ctx, target); err != nil {
 			return err
 		}
-		if conflictCopy.conflictOf != 0 && conflictCopy.File != nil {
-			return api.NewProblem(api.CodeInvalidState, "this device's version of %q is saved as %q; resolve that conflict before deleting the other version", r.path, conflictCopy.path)
+		if err := r.recordSeenRevision(ctx, target); err != nil {
+			return err
 		}
-		if err := r.deleteOccupant(ctx, target); err != nil {
+		if _, err := r.commitOperations(ctx, target.newOperation(api.OpDelete)); err != nil {
 			return err
 		}
 		return r.writeStatus(http.StatusNoContent)
@@ -98,42 +94,40 @@ func (r *Request) transferResource(ctx context.Context) error {
 }
 
 func (t *transfer) runAttempt(ctx context.Context) error {
-	source, err := t.describeExisting(ctx, t.path, t.isMove)
+	source, err := t.describePath(ctx, t.path, t.isMove)
 	if err != nil {
 		return err
 	}
-	requested, err := t.describeCreatable(ctx, t.destinationPath, true)
+	requested, err := t.describePath(ctx, t.destinationPath, true)
 	if err != nil {
+		return err
+	}
+	if t.isMove && hasFollowedDatabase(source, requested) {
+		return t.writeStatus(http.StatusCreated)
+	}
+	if err := source.checkExisting(); err != nil {
 		return err
 	}
 	if isRespelling := t.isMove && t.path != t.destinationPath && requested.File != nil && requested.File.FileID == source.File.FileID; isRespelling {
-		requested.File, requested.Displaced, requested.HasFormerOccupant = nil, nil, false
+		requested.File = nil
 	} else if isWithin(t.path, t.destinationPath) || isWithin(t.destinationPath, t.path) {
 		return api.NewProblem(api.CodeForbidden, "one of %q and %q contains the other", t.path, t.destinationPath)
 	}
-	if err := cmp.Or(t.checkConditions(ctx, source, requested), t.checkLeases(requested, requested.File == nil)); err != nil {
+	if err := cmp.Or(requested.checkCreatable(), t.checkConditions(ctx, source, requested), t.checkLeases(requested, requested.File == nil)); err != nil {
 		return err
 	}
-	if requested.File != nil && !t.mayOverwrite && !t.hasRestored {
+	if requested.File != nil && !t.mayOverwrite {
 		return api.NewProblem(api.CodeConflict, "%q exists, and Overwrite is F", t.destinationPath)
 	}
 	if t.isMove {
-		if err := cmp.Or(t.checkLeases(source, true), t.checkPackage(ctx, source)); err != nil {
+		if err := cmp.Or(t.checkLeases(source, true), t.checkDocument(ctx, source)); err != nil {
 			return err
 		}
 	}
-	if t.isMove && !source.IsSeen { // An unseen log may follow its database to a new name.
-		err = t.checkPackage(ctx, requested)
-	} else {
-		err = t.checkDocument(ctx, requested, false)
-	}
-	if err != nil {
+	if err := t.checkDocument(ctx, requested); err != nil {
 		return err
 	}
-	if err := t.restoreDisplacedTree(ctx, source, requested, t.isMove); err != nil {
-		return err
-	}
-	selected, err := t.prepareDestination(ctx, requested)
+	selected, err := t.selectDestination(ctx, requested, !source.isDirectory())
 	if err != nil {
 		return err
 	}
@@ -157,6 +151,12 @@ func newCopyOperation(source *api.FileInfo) api.Operation {
 	return api.Operation{Op: api.OpCopy, SourceFileID: source.FileID, SourceRevision: source.Revision}
 }
 
+func newMoveOperation(source *resource, parentID api.FileID, name string) api.Operation {
+	move := source.newOperation(api.OpMove)
+	move.DestinationParentID, move.Destination = parentID, name
+	return move
+}
+
 func (t *transfer) moveEntry(ctx context.Context, source *resource, selected destination) error {
 	if err := t.recordSeenRevision(ctx, source); err != nil {
 		return err
@@ -166,9 +166,15 @@ func (t *transfer) moveEntry(ctx context.Context, source *resource, selected des
 		_, err := t.commitOperations(ctx, selected.addressOperation(newCopyOperation(source.File)), source.newOperation(api.OpDelete))
 		return err
 	}
-	move := source.newOperation(api.OpMove)
-	move.DestinationParentID, move.Destination, move.ConflictOf = selected.ParentID, path.Base(selected.path), selected.conflictOf
-	if _, err := t.commitOperations(ctx, append(selected.clearOccupant(), move)...); err != nil {
+	move := newMoveOperation(source, selected.ParentID, path.Base(selected.path))
+	if move.ConflictOf = selected.conflictOf; source.IsSeen && !source.isDirectory() {
+		selected.markDisplacedFile(&move)
+	}
+	logMoves, err := t.planLogMoves(ctx, source, selected)
+	if err != nil {
+		return err
+	}
+	if _, err := t.commitOperations(ctx, slices.Concat(selected.clearOccupant(), []api.Operation{move}, logMoves)...); err != nil {
 		return err
 	}
 	// A WebDAV lock does not move with its file. One that stays after a failure expires.
@@ -213,7 +219,7 @@ func (t *transfer) copyDescendants(ctx context.Context, source *resource, copyID
 			}
 			operations[index].ParentID, operations[index].Path = copyID, strings.TrimPrefix(file.Path, source.File.Path+"/")
 		}
-		_, err := t.commitOperations(ctx, operations...)
+		_, err := t.continueCommit(ctx, operations...)
 		if api.GetCode(err) == api.CodeConflict {
 			return api.NewProblem(api.CodeInvalidState, "the copy is incomplete: %v", err)
 		}

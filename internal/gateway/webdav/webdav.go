@@ -1,7 +1,7 @@
 // Package webdav implements the methods of WebDAV classes 1 and 2 (RFC 4918) on namespaces. Its caller authenticates and
 // admits each request. A gateway keeps no state for it: every decision follows from one linearizable read of the shard.
 //
-// Invariant: no request replaces content that its device has not seen; see destination.go.
+// Invariant: no request replaces or deletes content that its device has not seen (seen.go), and none undoes an acknowledged one.
 package webdav
 
 import (
@@ -36,6 +36,8 @@ type Exchange interface {
 	// Reader is the request body.
 	io.Reader
 	ReadBody(limit int64) ([]byte, error)
+	// ConfirmClientIsWaiting fails unless the client still waits for the response.
+	ConfirmClientIsWaiting(ctx context.Context) error
 	// ServeFile answers a GET or HEAD with a revision of a file, honouring conditions and Range.
 	ServeFile(ctx context.Context, file api.FileInfo, etag string) error
 	// StreamBody passes produce a function that writes part of the response body while the caller remains authorized.
@@ -62,8 +64,6 @@ type Request struct {
 	// namespace is the ID or name in the URL, and path the remainder of the URL path.
 	namespace, path string
 	conditions      []conditionList
-	// hasRestored is set once the request itself has changed its destination. Its conditions and Overwrite, which held before, then do not apply.
-	hasRestored bool
 }
 
 var handlersByMethod = map[string]func(*Request, context.Context) error{
@@ -117,6 +117,9 @@ func (r *Request) getResource(ctx context.Context) error {
 			return err
 		}
 		if !target.isDirectory() {
+			if err := r.checkUnmodifiedSince(target); err != nil {
+				return err
+			}
 			r.Writer.Header().Set("Last-Modified", target.File.GetModifiedTime().UTC().Format(http.TimeFormat))
 			return r.Exchange.ServeFile(ctx, *target.File, r.formatETag(target.File))
 		}
@@ -132,12 +135,13 @@ func (r *Request) writeStatus(status int) error {
 	return nil
 }
 
-// formatETag returns "" unless file is a regular file. A file ID and a revision identify content within one history.
+// formatETag returns "" unless file is a regular file. A file ID and a revision identify content within
+// one history of one namespace, and another namespace can take the name in the URL.
 func (r *Request) formatETag(file *api.FileInfo) string {
 	if file == nil || file.Kind != api.KindFile {
 		return ""
 	}
-	return fmt.Sprintf(`"%d-%d-%.8s"`, file.FileID, file.Revision, r.Caller.Scope.HistoryID)
+	return fmt.Sprintf(`"%d-%d-%.8s-%s"`, file.FileID, file.Revision, r.Caller.Scope.HistoryID, r.Caller.Scope.Namespace)
 }
 
 // formatHref returns the URL path of an entry of namespace.

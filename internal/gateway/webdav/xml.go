@@ -20,6 +20,10 @@ const (
 	xmlnsSpace   = "http://www.w3.org/2000/xmlns/"
 	maxXMLBytes  = 64 << 10
 	xmlMediaType = "application/xml; charset=utf-8"
+	// maxXMLNames bounds the elements and attributes of a body, and maxNamespaceBytes the total length of their namespaces.
+	// Each decoded name gets its own copy of a namespace that the body declares once.
+	maxXMLNames       = 4096
+	maxNamespaceBytes = 128 << 10
 )
 
 // element is an XML element with all its content.
@@ -103,14 +107,40 @@ type elementList struct {
 	Elements []element `xml:",any"`
 }
 
+func newDecoder(body []byte) *xml.Decoder {
+	decoder := xml.NewDecoder(bytes.NewReader(body))
+	decoder.CharsetReader = charset.NewReaderLabel
+	return decoder
+}
+
+// checkExpandedSize refuses a body that is too large once its namespaces are expanded. It leaves syntax errors to the decoding.
+func checkExpandedSize(body []byte) error {
+	decoder, nameCount, namespaceBytes := newDecoder(body), 0, 0
+	for token, _ := decoder.Token(); token != nil; token, _ = decoder.Token() {
+		start, isStart := token.(xml.StartElement)
+		if !isStart {
+			continue
+		}
+		nameCount, namespaceBytes = nameCount+1+len(start.Attr), namespaceBytes+len(start.Name.Space)
+		for _, attribute := range start.Attr {
+			namespaceBytes += len(attribute.Name.Space)
+		}
+		if nameCount > maxXMLNames || namespaceBytes > maxNamespaceBytes {
+			return api.NewProblem(api.CodeTooLarge, "the request body has more than %d elements and attributes, or their namespaces exceed %d bytes in total", maxXMLNames, maxNamespaceBytes)
+		}
+	}
+	return nil
+}
+
 // decodeXML leaves value unchanged if body is blank.
 func decodeXML(body []byte, value any) (isPresent bool, err error) {
 	if len(bytes.TrimSpace(body)) == 0 {
 		return false, nil
 	}
-	decoder := xml.NewDecoder(bytes.NewReader(body))
-	decoder.CharsetReader = charset.NewReaderLabel
-	if err := decoder.Decode(value); err != nil {
+	if err := checkExpandedSize(body); err != nil {
+		return false, err
+	}
+	if err := newDecoder(body).Decode(value); err != nil {
 		return false, api.NewProblem(api.CodeInvalidRequest, "the request body is not valid for this method: %.300v", err)
 	}
 	return true, nil

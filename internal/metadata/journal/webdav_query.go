@@ -12,14 +12,20 @@ import (
 const (
 	// maxWebDAVAnswerBytes bounds the states of one answer, except for the last.
 	maxWebDAVAnswerBytes = 1 << 20
-	// maxSeenEntries bounds the entries of a directory that isTreeSeen examines.
-	maxSeenEntries = 4096
-	// maxSampledEntries replaces maxSeenEntries for a package, which is examined at each write beneath it.
-	maxSampledEntries = 256
+	// maxSeenEntries bounds the entries of a directory that isTreeSeen examines. A gateway examines a larger one in pages.
+	maxSeenEntries = 256
 )
 
 func (v *view) answerWebDAVQuery(query *journalpb.Query, answer *journalpb.WebDAVAnswer) *refusal {
-	if fileIDs := query.Webdav.GetFileIds(); len(fileIDs) > 0 {
+	fileIDs, device := query.Webdav.GetFileIds(), query.Webdav.GetDevice()
+	if len(fileIDs) > 0 && device != "" {
+		answer.SeenFileIds = slices.DeleteFunc(slices.Clone(fileIDs), func(fileID uint64) bool {
+			revision := v.getNode(fileID)
+			return revision == nil || !v.isRevisionSeen(revision, device)
+		})
+		return nil
+	}
+	if len(fileIDs) > 0 {
 		for remainingBytes := maxWebDAVAnswerBytes; remainingBytes > 0 && len(answer.States) < len(fileIDs); {
 			state := v.describeWebDAVState(fileIDs[len(answer.States)])
 			answer.States, remainingBytes = append(answer.States, state), remainingBytes-state.SizeVT()
@@ -36,20 +42,19 @@ func (v *view) answerWebDAVQuery(query *journalpb.Query, answer *journalpb.WebDA
 			parent = v.findByPath(rootEntry, query.Path[:nameOffset-1])
 		}
 		if target = nil; parent != nil && parent.isDirectory() {
-			answer.ParentId, answer.AncestorLeases = parent.FileId, v.listAncestorLeases(parent)
-			target = v.findChild(parent, query.Path[nameOffset:])
+			answer.ParentId, answer.ParentPath, answer.AncestorLeases = parent.FileId, parent.getPath(), v.listAncestorLeases(parent)
+			if target = v.findChild(parent, query.Path[nameOffset:]); target == nil && device != "" {
+				v.describeDisplacedFile(parent, query.Path[nameOffset:], device, answer)
+			}
 		}
 	}
-	device, isSampled := query.Webdav.GetDevice(), query.Webdav.GetIsSampled()
 	if target != nil {
 		answer.Entry, answer.States = encodeFileInfo(target), append(answer.States, v.describeWebDAVState(target.FileId))
 		if device != "" {
-			answer.IsSeen = v.isTreeSeen(target.node, device, isSampled) && v.areLogsSeen(target, device)
-			answer.ChangedBackupOf = v.findChangedBackupSource(target, device)
+			isSeen, isComplete := v.isTreeSeen(target.node, device)
+			answer.IsSample = isSeen && !isComplete && query.Webdav.GetIsSampled()
+			answer.IsSeen = answer.IsSample || isSeen && isComplete && v.areLogsSeen(target, device)
 		}
-	}
-	if device != "" && target != rootEntry && (target == nil || target.isDirectory() || !answer.IsSeen) {
-		v.describeDisplacedEntry(query.Path, device, isSampled, answer)
 	}
 	return nil
 }
@@ -90,31 +95,21 @@ func (v *view) isRevisionSeen(revision *node, device string) bool {
 	return false
 }
 
-// isTreeSeen is isRevisionSeen for root or, if that is a directory, for every file and symlink beneath it.
-// With isSampled it examines the first maxSampledEntries. Otherwise a directory with more than maxSeenEntries is unseen.
-func (v *view) isTreeSeen(root *node, device string, isSampled bool) bool {
-	found, limit := []*node{root}, maxSeenEntries
-	if isSampled {
-		limit = maxSampledEntries
-	}
-	for index := 0; index < min(len(found), limit); index++ {
-		if found[index] == nil || len(found) > limit && !isSampled {
-			return false
+// isTreeSeen is isRevisionSeen for root or, if that is a directory, for the files and symlinks among its first maxSeenEntries.
+// isComplete reports that it has no other entries.
+func (v *view) isTreeSeen(root *node, device string) (isSeen, isComplete bool) {
+	found := []*node{root}
+	for index := 0; index < min(len(found), maxSeenEntries); index++ {
+		if found[index] == nil || found[index].Kind != kindDirectory && !v.isRevisionSeen(found[index], device) {
+			return false, false
 		}
-		if found[index].Kind != kindDirectory {
-			if !v.isRevisionSeen(found[index], device) {
-				return false
+		if found[index].Kind == kindDirectory && len(found) <= maxSeenEntries {
+			for _, link := range v.listLinks(found[index], "", maxSeenEntries) {
+				found = append(found, v.getNode(link.fileID))
 			}
-			continue
-		}
-		if len(found) > limit {
-			continue
-		}
-		for _, link := range v.listLinks(found[index], "", limit) {
-			found = append(found, v.getNode(link.fileID))
 		}
 	}
-	return true
+	return true, len(found) <= maxSeenEntries
 }
 
 // areLogsSeen reports whether device has seen the logs of file, which are part of its content if it is a database.
@@ -125,55 +120,17 @@ func (v *view) areLogsSeen(file *entry, device string) bool {
 	})
 }
 
-// findChangedBackupSource returns the name from which device renamed file within its directory, if that name is occupied again
-// and another device has written file since. That save was meant for the document that now has the name.
-func (v *view) findChangedBackupSource(file *entry, device string) string {
-	if file.Kind != kindFile || v.isRevisionSeen(file.node, device) {
-		return ""
-	}
-	revision, isChanged := file.node, false
-	for range maxAuthorLookups {
-		previous := v.withSeq(revision.Revision - 1).getNode(file.FileId)
-		switch {
-		case previous == nil || previous.ParentId != file.ParentId:
-			return ""
-		case previous.Name == file.Name:
-			revision, isChanged = previous, true
-		case isChanged && revision.Device == device && api.FoldName(previous.Name) != api.FoldName(file.Name) && v.findChild(file.parent, previous.Name) != nil:
-			return previous.Name
-		default:
-			return ""
-		}
-	}
-	return ""
-}
-
-// describeDisplacedEntry selects a former occupant of path that device has removed without having seen it, and that no other device
-// has changed since. The candidates are the last one that device removed and that was no directory, and otherwise the last of all.
-// It looks past maxAuthorLookups files that other devices have removed, as they do in concurrent saves.
-func (v *view) describeDisplacedEntry(path, device string, isSampled bool, answer *journalpb.WebDAVAnswer) {
-	search := occupantSearch{view: v, remainingFormerLinks: math.MaxInt}
-	skippedCount := 0
-	search.yield = func(occupant *entry) bool {
-		removalSeq := search.interval.end
-		if removalSeq > v.seq || occupant.isDirectory() && answer.HasFormerOccupant {
-			return true
-		}
-		answer.HasFormerOccupant = true
-		if v.getJournalEntry(removalSeq).GetDevice() != device {
-			skippedCount++
-			return occupant.isDirectory() || skippedCount < maxAuthorLookups
-		}
-		current := v.getNode(occupant.FileId)
-		isDisplaced := !current.GetIsPurged() && (current.GetRevision() < removalSeq || current.GetDevice() == device) &&
-			!v.withSeq(removalSeq-1).isTreeSeen(occupant.node, device, isSampled) && (occupant.isDirectory() || !v.isRevisionSeen(current, device))
-		if isDisplaced {
-			answer.DisplacedEntry, answer.DisplacedSeq, answer.MovedEntry = encodeFileInfo(occupant), removalSeq-1, nil
-			if moved := v.findByID(occupant.FileId); moved != nil {
+// describeDisplacedFile selects the last file that had the unoccupied name in directory, if device has removed it without having seen it.
+func (v *view) describeDisplacedFile(directory *entry, name, device string, answer *journalpb.WebDAVAnswer) {
+	for fileID, lifetime := range v.scanLinkHistory(directory.node, api.FoldName(name)) {
+		current, former := v.getNode(fileID), v.withSeq(lifetime.end-1).findByID(fileID)
+		isReadable := former != nil && former.Kind == kindFile && !current.GetIsPurged() && !former.IsContentPurged
+		if isReadable && current.GetDevice() == device && v.getJournalEntry(lifetime.end).GetDevice() == device && !v.isRevisionSeen(current, device) {
+			answer.DisplacedEntry, answer.DisplacedSeq = encodeFileInfo(former), lifetime.end-1
+			if moved := v.findByID(fileID); moved != nil {
 				answer.MovedEntry = encodeFileInfo(moved)
 			}
 		}
-		return occupant.isDirectory()
+		return
 	}
-	search.visitDirectory(rootEntry.node, path, seqRange{start: 0, end: v.seq + 1})
 }

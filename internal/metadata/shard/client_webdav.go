@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
@@ -25,24 +26,22 @@ type PathDescription struct {
 	Seq api.Seq
 	// ParentID is 0 unless the parent of the path is a directory.
 	ParentID api.FileID
+	// ParentPath is the stored spelling of the parent's path.
+	ParentPath string
 	// File and State are nil if the path is unoccupied.
 	File  *api.FileInfo
 	State *WebDAVState
 	// AncestorLeases holds the leases of the parent, and the recursive ones above it.
 	AncestorLeases []*Lease
 	// IsSeen reports that the device has written or acknowledged the content of File, or of everything beneath it.
+	// It is false for a large directory, unless IsSample is set.
 	IsSeen bool
-	// Displaced is the former occupant of the path as of DisplacedSeq, if the device has removed it without having seen it.
-	Displaced    *api.FileInfo
-	DisplacedSeq api.Seq
+	// IsSample reports that IsSeen covers only the first entries of the directory.
+	IsSample bool
+	// Displaced is the last file at an unoccupied path, if the device has removed it without having seen it.
+	Displaced *api.FileInfo
 	// Moved is the current state of Displaced, or nil if that is deleted.
 	Moved *api.FileInfo
-	// Predecessor takes the role of Displaced if another file, which the device has not seen, has the path now.
-	Predecessor *api.FileInfo
-	// HasFormerOccupant and Displaced are set only if the path has no file or symlink.
-	HasFormerOccupant bool
-	// ChangedBackupOf is the name from which the device renamed File, if that is occupied again and another device has written File since.
-	ChangedBackupOf string
 }
 
 // DescribePath sets IsSeen and Displaced for scope.Device, if that is not empty. An empty path is the root directory.
@@ -71,14 +70,8 @@ func (c *Client) queryPath(ctx context.Context, scope Scope, path string, query 
 	compact := answer.Webdav
 	description := PathDescription{
 		Seq: api.Seq(answer.Seq), ParentID: api.FileID(compact.GetParentId()), File: decodeFile(compact.GetEntry()), AncestorLeases: compact.GetAncestorLeases(),
-		IsSeen: compact.GetIsSeen(), Displaced: decodeFile(compact.GetDisplacedEntry()), DisplacedSeq: api.Seq(compact.GetDisplacedSeq()), Moved: decodeFile(compact.GetMovedEntry()),
-		HasFormerOccupant: compact.GetHasFormerOccupant(), ChangedBackupOf: compact.GetChangedBackupOf(),
-	}
-	if file := description.File; file != nil && file.Kind != api.KindDirectory {
-		if displaced := description.Displaced; displaced != nil && displaced.FileID != file.FileID {
-			description.Predecessor = displaced
-		}
-		description.Displaced, description.Moved, description.HasFormerOccupant = nil, nil, false
+		ParentPath: compact.GetParentPath(), IsSeen: compact.GetIsSeen(), IsSample: compact.GetIsSample(),
+		Displaced: decodeFile(compact.GetDisplacedEntry()), Moved: decodeFile(compact.GetMovedEntry()),
 	}
 	if description.File != nil {
 		description.State, err = getOnlyElement(compact.States, err)
@@ -88,9 +81,23 @@ func (c *Client) queryPath(ctx context.Context, scope Scope, path string, query 
 
 // ReadWebDAVStates returns the states of a prefix of files, which is not empty unless files is.
 func (c *Client) ReadWebDAVStates(ctx context.Context, scope Scope, files []api.FileInfo) ([]*WebDAVState, error) {
+	answer, err := c.queryFiles(ctx, scope, files, "")
+	return answer.GetStates(), err
+}
+
+// SelectUnseenFiles returns those of files whose current content scope.Device has neither written nor acknowledged.
+func (c *Client) SelectUnseenFiles(ctx context.Context, scope Scope, files []api.FileInfo) ([]api.FileInfo, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	answer, err := c.queryFiles(ctx, scope, files, scope.Device)
+	return slices.DeleteFunc(slices.Clone(files), func(file api.FileInfo) bool { return slices.Contains(answer.GetSeenFileIds(), uint64(file.FileID)) }), err
+}
+
+func (c *Client) queryFiles(ctx context.Context, scope Scope, files []api.FileInfo, device string) (*journalpb.WebDAVAnswer, error) {
 	fileIDs := convertAll(files, func(file api.FileInfo) uint64 { return uint64(file.FileID) })
-	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_DESCRIBE_WEBDAV, Webdav: &journalpb.WebDAVQuery{FileIds: fileIDs}})
-	return answer.GetWebdav().GetStates(), err
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_DESCRIBE_WEBDAV, Webdav: &journalpb.WebDAVQuery{FileIds: fileIDs, Device: device}})
+	return answer.GetWebdav(), err
 }
 
 // UpdateWebDAVState needs the role of an editor. It gives api.CodeConflict if the entry or the named lease does not exist.

@@ -359,7 +359,7 @@ func (x *WebDAVCommand) GetSeenRevision() uint64 {
 type WebDAVQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FileIds       []uint64               `protobuf:"varint,1,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
-	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`                         // If set, the answer has is_seen and displaced_entry for this device.
+	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`                         // If set, the answer has is_seen, displaced_entry or seen_file_ids for this device.
 	IsSampled     bool                   `protobuf:"varint,3,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"` // A large directory then counts as seen if its first entries are, in breadth-first order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -425,15 +425,17 @@ type WebDAVAnswer struct {
 	ParentId       uint64         `protobuf:"varint,3,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`                  // 0 unless the parent is a directory.
 	AncestorLeases []*Lease       `protobuf:"bytes,4,rep,name=ancestor_leases,json=ancestorLeases,proto3" json:"ancestor_leases,omitempty"` // All of the parent, and the recursive ones above it.
 	IsSeen         bool           `protobuf:"varint,5,opt,name=is_seen,json=isSeen,proto3" json:"is_seen,omitempty"`
-	// A former entry at a path that has no seen file, as of displaced_seq, if the device has removed it without having seen it.
-	DisplacedEntry    []byte `protobuf:"bytes,6,opt,name=displaced_entry,json=displacedEntry,proto3" json:"displaced_entry,omitempty"`
-	DisplacedSeq      uint64 `protobuf:"varint,7,opt,name=displaced_seq,json=displacedSeq,proto3" json:"displaced_seq,omitempty"`
-	MovedEntry        []byte `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"` // The current state of displaced_entry, unless it is deleted.
-	HasFormerOccupant bool   `protobuf:"varint,9,opt,name=has_former_occupant,json=hasFormerOccupant,proto3" json:"has_former_occupant,omitempty"`
-	// The device renamed entry from this name, which is occupied again, and another device has written entry since.
-	ChangedBackupOf string `protobuf:"bytes,10,opt,name=changed_backup_of,json=changedBackupOf,proto3" json:"changed_backup_of,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last file at an unoccupied path, as of displaced_seq, if the device has removed it without having seen it.
+	DisplacedEntry    []byte   `protobuf:"bytes,6,opt,name=displaced_entry,json=displacedEntry,proto3" json:"displaced_entry,omitempty"`
+	DisplacedSeq      uint64   `protobuf:"varint,7,opt,name=displaced_seq,json=displacedSeq,proto3" json:"displaced_seq,omitempty"`
+	MovedEntry        []byte   `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"`                         // The current state of displaced_entry, unless it is deleted.
+	HasFormerOccupant bool     `protobuf:"varint,9,opt,name=has_former_occupant,json=hasFormerOccupant,proto3" json:"has_former_occupant,omitempty"` // No longer set.
+	ChangedBackupOf   string   `protobuf:"bytes,10,opt,name=changed_backup_of,json=changedBackupOf,proto3" json:"changed_backup_of,omitempty"`       // No longer set.
+	ParentPath        string   `protobuf:"bytes,11,opt,name=parent_path,json=parentPath,proto3" json:"parent_path,omitempty"`                        // The stored spelling.
+	SeenFileIds       []uint64 `protobuf:"varint,12,rep,packed,name=seen_file_ids,json=seenFileIds,proto3" json:"seen_file_ids,omitempty"`           // It replaces states in the answer to file_ids with a device.
+	IsSample          bool     `protobuf:"varint,13,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`                             // is_seen covers only the first entries of the directory.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WebDAVAnswer) Reset() {
@@ -536,6 +538,27 @@ func (x *WebDAVAnswer) GetChangedBackupOf() string {
 	return ""
 }
 
+func (x *WebDAVAnswer) GetParentPath() string {
+	if x != nil {
+		return x.ParentPath
+	}
+	return ""
+}
+
+func (x *WebDAVAnswer) GetSeenFileIds() []uint64 {
+	if x != nil {
+		return x.SeenFileIds
+	}
+	return nil
+}
+
+func (x *WebDAVAnswer) GetIsSample() bool {
+	if x != nil {
+		return x.IsSample
+	}
+	return false
+}
+
 var File_internal_metadata_journal_journalpb_webdav_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
@@ -580,7 +603,7 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\bfile_ids\x18\x01 \x03(\x04R\afileIds\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1d\n" +
 	"\n" +
-	"is_sampled\x18\x03 \x01(\bR\tisSampled\"\xa2\x03\n" +
+	"is_sampled\x18\x03 \x01(\bR\tisSampled\"\x84\x04\n" +
 	"\fWebDAVAnswer\x127\n" +
 	"\x06states\x18\x01 \x03(\v2\x1f.tessera.journal.v1.WebDAVStateR\x06states\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x1b\n" +
@@ -593,7 +616,11 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"movedEntry\x12.\n" +
 	"\x13has_former_occupant\x18\t \x01(\bR\x11hasFormerOccupant\x12*\n" +
 	"\x11changed_backup_of\x18\n" +
-	" \x01(\tR\x0fchangedBackupOfBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
+	" \x01(\tR\x0fchangedBackupOf\x12\x1f\n" +
+	"\vparent_path\x18\v \x01(\tR\n" +
+	"parentPath\x12\"\n" +
+	"\rseen_file_ids\x18\f \x03(\x04R\vseenFileIds\x12\x1b\n" +
+	"\tis_sample\x18\r \x01(\bR\bisSampleBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_metadata_journal_journalpb_webdav_proto_rawDescOnce sync.Once
