@@ -26,6 +26,7 @@ type GCReport struct {
 const (
 	MaxFsckBlocks    = 1000
 	MaxFsckRevisions = 10000
+	MaxFsckRecords   = 100
 )
 
 // FsckRequest is the body of POST /v1/fsck.
@@ -36,7 +37,7 @@ type FsckRequest struct {
 
 // FsckReport is the result of checking every referenced block against the disks.
 type FsckReport struct {
-	// Damaged is true if a block is lost, unreachable or under-replicated, or if a copy was corrupt.
+	// Damaged is true if a block is lost, unreachable or under-replicated, if a copy was corrupt, or if a record is damaged.
 	Damaged       bool   `json:"damaged"`
 	CheckedBlocks uint64 `json:"checked_blocks"`
 	// LostBlocks have no valid copy on any of their holders, which have all answered.
@@ -53,7 +54,9 @@ type FsckReport struct {
 	SkippedNodes map[string]string `json:"skipped_nodes"`
 	// Blocks lists the damaged blocks, those with the fewest valid copies first.
 	Blocks []FsckBlock `json:"blocks"`
-	// Truncated is true if Blocks or their revisions exceeded a limit.
+	// DamagedRecords lists the damaged metadata.
+	DamagedRecords []FsckRecord `json:"damaged_records,omitempty"`
+	// Truncated is true if Blocks, their revisions or DamagedRecords exceeded a limit.
 	Truncated       bool    `json:"truncated"`
 	DurationSeconds float64 `json:"duration_s"`
 }
@@ -66,6 +69,13 @@ type FsckBlock struct {
 	Revisions     []FsckRevision `json:"revisions"`
 	// UnreachableNodes are the holders that did not answer.
 	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
+}
+
+// FsckRecord describes one damaged revision, journal entry or page list.
+type FsckRecord struct {
+	Namespace     NamespaceID `json:"namespace"`
+	NamespaceName string      `json:"namespace_name"`
+	Description   string      `json:"description"`
 }
 
 // FsckCopy is the location of one copy.

@@ -3348,7 +3348,7 @@ components:
         copies_by_domain, skipped_nodes, blocks, truncated, duration_s]
       properties:
         damaged:
-          description: "True if a block is lost or under-replicated, or if a copy was corrupt."
+          description: "True if a block is lost or under-replicated, if a copy was corrupt, or if a record is damaged."
           type: boolean
         checked_blocks: {type: integer, format: int64}
         lost_blocks:
@@ -3379,6 +3379,10 @@ components:
           description: "Lists the damaged blocks, those with the fewest valid copies first."
           type: array
           items: {$ref: "#/components/schemas/FsckBlock"}
+        damaged_records:
+          description: The damaged revisions, journal entries and page lists, at most 100. Absent if there are none.
+          type: array
+          items: {$ref: "#/components/schemas/FsckRecord"}
         truncated:
           description: "True if `blocks` or their revisions exceeded a limit."
           type: boolean
@@ -3423,6 +3427,14 @@ components:
       properties:
         ranges: {type: array, items: {$ref: "#/components/schemas/LostRange"}}
         next: {$ref: "#/components/schemas/FilePosition"}
+    FsckRecord:
+      description: One damaged metadata record.
+      type: object
+      required: [namespace, namespace_name, description]
+      properties:
+        namespace: {$ref: "#/components/schemas/NamespaceID"}
+        namespace_name: {type: string}
+        description: {type: string}
     FsckCopy:
       description: The location of one copy.
       type: object

@@ -18,7 +18,7 @@ func init() {
 	command := &cobra.Command{
 		Use: "fsck", Short: "Verify every copy of every referenced block", GroupID: groupOperation, Args: cobra.NoArgs,
 		Long: "Verify every copy of every referenced block. The exit status is 1 if a block is lost or unreachable, " +
-			"has copies in fewer than three failure domains, or has a corrupt copy.",
+			"has copies in fewer than three failure domains, or has a corrupt copy, or if a metadata record is damaged.",
 		RunE: withClient(func(command *cobra.Command, sdk *client.Client, _ []string) error {
 			report, err := sdk.RunFsck(command.Context(), options)
 			if err != nil {
@@ -55,6 +55,9 @@ func writeFsckReport(output io.Writer, report api.FsckReport) {
 		for _, use := range damaged.Revisions {
 			writeRow(output, fmt.Sprintf("  %s:%s revision %d (namespace %s)", use.NamespaceName, use.Path, use.Revision, use.Namespace))
 		}
+	}
+	for _, record := range report.DamagedRecords {
+		writeRow(output, fmt.Sprintf("DAMAGED metadata of %s (namespace %s): %s", record.NamespaceName, record.Namespace, record.Description))
 	}
 	if report.Truncated {
 		writeRow(output, "The list above is truncated; the totals are complete.")

@@ -129,7 +129,8 @@ func (w *world) collectGarbage() {
 }
 
 func (w *world) runFsck() api.FsckReport {
-	report, err := runJob[api.FsckReport](&metadataNode{world: w}, fsck.RunJob, api.FsckRequest{})
+	leader := &metadataNode{world: w}
+	report, err := runJob[api.FsckReport](leader, leader.newChecker().RunJob, api.FsckRequest{})
 	w.requireNoError(err)
 	w.requireNoError(fsck.NameDamagedRevisions(context.Background(), w.shards, &report))
 	return report

@@ -116,9 +116,12 @@ func (t *transaction) adjustContentReferences(file *node, delta int) {
 		}
 		return
 	}
-	content := t.getPagedContent(file.ContentId)
+	var content *journalpb.PagedContent
+	if damage := catchDamage(func() { content = t.getPagedContent(file.ContentId) }); damage != nil && delta > 0 {
+		panic(damage)
+	}
 	if content == nil {
-		return // A storage error, after which the batch is discarded.
+		return // A storage error, after which the batch is discarded, or damage that must not stop a purge.
 	}
 	key := newHashKey(prefixPagedContent, t.namespace, file.ContentId)
 	if content.ReferenceCount += uint64(delta); content.ReferenceCount > 0 {

@@ -155,6 +155,11 @@ func (v *view) walkExportedDirectory(directory *entry, visit func(ExportedEntry)
 					return fmt.Errorf("the node of file ID %d is unreadable", links[index].fileID)
 				}
 			}
+			if isPaged(child.node) {
+				if err := catchDamage(func() { requireContent(v.getContent(child.node)) }); err != nil {
+					return fmt.Errorf("read %q: %w", child.getPath(), err)
+				}
+			}
 			attributes := child.Attributes
 			err := visit(ExportedEntry{
 				FileID: api.FileID(child.FileId), Revision: api.Seq(child.Revision), TimeUnixNano: child.TimeUnixNano,

@@ -140,7 +140,11 @@ func (t *transaction) eraseRevisionsFrom(fileID, firstRevision uint64) {
 		t.replaceContent(revision, &node{})
 		maskRevision(revision)
 		t.buffer.setRecord(newKey(prefixOldNode, t.namespace, fileID, revision.Revision), revision)
-		journalEntry := t.getJournalEntry(revision.Revision)
+		var journalEntry *wire.JournalEntry
+		if catchDamage(func() { journalEntry = t.getJournalEntry(revision.Revision) }) != nil {
+			entryBytes = maxErasureEntryBytes
+			continue // No request can read the entry, and a refusal would stop every purge of the shard.
+		}
 		entryBytes += journalEntry.SizeVT()
 		maskChanges(journalEntry, map[uint64]bool{fileID: true})
 		t.storeJournalEntry(revision.Revision, journalEntry)

@@ -21,7 +21,10 @@ func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
 }
 
 // AnswerIndexedQuery is AnswerQuery whose searches use and update nameCache.
-func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *nameindex.Cache) *journalpb.Answer {
+func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *nameindex.Cache) (answer *journalpb.Answer) {
+	defer recoverDamage(func(damage damageError) {
+		answer = &journalpb.Answer{Refusal: damage.newRefusal(cmp.Or(query.GetNamespace(), query.GetCommand().GetNamespace()))}
+	})
 	checked := newCheckedReader(snapshot)
 	status := checked.shard.SplitStatus
 	reason := checkQueryOwnership(status, query)
@@ -46,7 +49,11 @@ func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *n
 	case journalpb.Query_LIST_REFERENCES:
 		reason = listReferences(state, query, answer)
 	case journalpb.Query_FIND_REVISIONS:
-		reason = findRevisions(state, query, answer)
+		if query.ChecksRecords {
+			reason = checkRecords(state, query, answer)
+		} else {
+			reason = findRevisions(state, query, answer)
+		}
 	case journalpb.Query_FILTER_REFERENCED_BLOCKS:
 		answer.Blocks = filterReferencedBlocks(state, query.Blocks)
 	case journalpb.Query_LIST_LOST_BLOCKS:
@@ -190,7 +197,11 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 		if reason := checkContentNotPurged(file.node); reason != nil {
 			return reason
 		}
-		answer.Contents = append(answer.Contents, v.getContent(file.node))
+		content := v.getContent(file.node)
+		if isPaged(file.node) {
+			requireContent(content)
+		}
+		answer.Contents = append(answer.Contents, content)
 		if query.FileId == 0 && query.Seq == 0 {
 			answer.PathRevision = v.getPathRevision(file, rootID)
 		}
@@ -213,8 +224,9 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 	lastSeq := min(query.Seq+uint64(getLimit(query, api.MaxListLimit)), v.head.Seq)
 	remainingBytes := int(min(cmp.Or(query.MaxBytes, maxJournalRangeBytes), maxJournalRangeBytes))
 	isPurged := v.listPendingPurges()
-	for _, stored := range v.scanEntries(query.Seq+1, lastSeq) {
-		journalEntry := decodeRecord[wire.JournalEntry](stored)
+	for key, stored := range v.scanEntries(query.Seq+1, lastSeq) {
+		_, seq := cutLastInteger(key)
+		journalEntry := decodeJournalEntry(seq, stored)
 		maskChanges(journalEntry, isPurged)
 		v.maskLockChange(journalEntry)
 		if len(stored) > maxVersion1EntryBytes {
@@ -274,6 +286,9 @@ func previewCommit(state *writeBuffer, command *journalpb.Command, nowUnixNano i
 	}
 	if reason := execution.executeCommand().Refusal; reason != nil && reason.Code != string(CodeStalePins) {
 		return reason
+	}
+	for _, source := range execution.sources {
+		requireContent(source)
 	}
 	answer.Contents, answer.UnclassifiedContents = execution.sources, execution.unclassifiedContents
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
 
@@ -18,15 +19,20 @@ type marshaler interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-// decodeRecord returns a record that aliases value. Checksums are verified
-// before, so a value that does not decode is a broken invariant.
+// decodeRecord returns a record that aliases value. It panics with a damageError if value does not decode.
 func decodeRecord[T any, P recordPointer[T]](value []byte) P {
 	record := P(new(T))
-	if err := record.UnmarshalVTUnsafe(value); err != nil {
-		panic(fmt.Sprintf("stored %T does not decode: %v", record, err))
-	}
+	decodeWithoutContentIDs(record, value)
 	restoreContentIDs(record)
 	return record
+}
+
+// decodeWithoutContentIDs is decodeRecord without its allocation and hashing.
+func decodeWithoutContentIDs(record interface{ UnmarshalVTUnsafe([]byte) error }, value []byte) {
+	if err := record.UnmarshalVTUnsafe(value); err != nil {
+		_, isReference := record.(*journalpb.BlockReference)
+		panic(damageError{description: fmt.Sprintf("a stored %T does not decode: %v", record, err), lacksChecksum: isReference})
+	}
 }
 
 func encodeRecord(record marshaler) []byte {

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"path"
 	"strings"
@@ -34,6 +33,7 @@ func (v *view) searchNames(query *journalpb.Query, answer *journalpb.Answer) *re
 // RefreshNameIndex is nameindex.Cache.Refresh for a namespace in snapshot, which may be stale.
 // It returns zero values if the shard does not own the namespace.
 func RefreshNameIndex(snapshot kv.Reader, namespace uint64, cache *nameindex.Cache, endID uint64) (nextEndID uint64, isLarge bool) {
+	defer recoverDamage(func(damageError) {}) // The next search reports it.
 	checked := newCheckedReader(snapshot)
 	current := &view{state: &writeBuffer{Reader: checked}, namespace: namespace, seq: currentSeq}
 	if checkOwner(checked.shard.SplitStatus, namespace) != nil || current.loadHead() != nil {
@@ -120,11 +120,4 @@ func (s nameSource) AddMatch(fileID uint64, pattern nameindex.Pattern) bool {
 	}
 	appendFileInfo(s.answer, file, "")
 	return true
-}
-
-// decodeWithoutContentIDs is decodeRecord without its allocation and hashing.
-func decodeWithoutContentIDs(record interface{ UnmarshalVTUnsafe([]byte) error }, value []byte) {
-	if err := record.UnmarshalVTUnsafe(value); err != nil {
-		panic(fmt.Sprintf("stored %T does not decode: %v", record, err))
-	}
 }

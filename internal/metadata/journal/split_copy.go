@@ -74,19 +74,31 @@ func (s SplitSource) copyScannedPairs(builder *chunkBuilder, startKey []byte) *j
 	return &journalpb.ImportPosition{IsScanComplete: true}
 }
 
+// copyChangedPairs copies a key at the last of its changes that the chunk may cover. The parts of a divided value
+// differ only if its key has a later change, and no change is skipped because of an earlier one, so that copies it again.
 func (s SplitSource) copyChangedPairs(builder *chunkBuilder, startNumber uint64) *journalpb.ImportPosition {
-	isCopied := map[string]bool{}
+	lastNumberByKey, endNumber := map[string]uint64{}, s.Split.ChangeCount
 	for number, key := range scanChangeLog(s.state, startNumber) {
-		if isCopied[string(key)] {
+		if _, isListed := lastNumberByKey[string(key)]; !isListed && len(lastNumberByKey) == builder.remaining.KeyCount {
+			endNumber = number
+			break
+		}
+		lastNumberByKey[string(key)] = number
+	}
+	for number, key := range scanChangeLog(s.state, startNumber) {
+		if number == endNumber {
+			break
+		}
+		if number < lastNumberByKey[string(key)] {
+			builder.valueOffset = 0
 			continue
 		}
 		value, isPresent := s.state.Get(key)
 		if isPresent && !builder.addPair(key, value) || !isPresent && !builder.addDeletion(key) {
 			return &journalpb.ImportPosition{IsScanComplete: true, ChangeNumber: number, ValueOffset: builder.valueOffset}
 		}
-		isCopied[string(key)] = true
 	}
-	return &journalpb.ImportPosition{IsScanComplete: true, ChangeNumber: s.Split.ChangeCount}
+	return &journalpb.ImportPosition{IsScanComplete: true, ChangeNumber: endNumber}
 }
 
 // scanFromKey yields the pairs from startKey on that are within the bounds of child for one of prefixes.

@@ -24,6 +24,9 @@ func (m *Machine) resetImport(record *journalpb.ChildRecord, attempt uint64) *re
 		deleteKeyRange(&m.checked, []byte{prefix}, []byte{prefix + 1})
 	}
 	origin.Record, origin.Attempt, origin.Position = record, attempt, &journalpb.ImportPosition{}
+	if m.shard.FormatVersion >= digestVersion {
+		origin.Digest = new(uint64(0))
+	}
 	return nil
 }
 
@@ -45,24 +48,38 @@ func (m *Machine) advanceImport(step *journalpb.SplitCommand) *refusal {
 		return newRefusal(api.CodeInvalidRequest, "the import chunk is malformed")
 	}
 	if proto.Equal(chunk.Start, origin.Position) {
-		m.storeChunk(chunk)
+		m.storeChunk(origin, chunk)
 		origin.Position = proto.CloneOf(chunk.End) // The chunk aliases the whole Raft entry.
 	}
 	return nil
 }
 
 // storeChunk sets block references instead of merging them, because a key may be copied more than once.
-func (m *Machine) storeChunk(chunk *journalpb.ImportChunk) {
+func (m *Machine) storeChunk(origin *journalpb.Origin, chunk *journalpb.ImportChunk) {
+	var digestChange uint64
+	readReplacedValue := func(key []byte) []byte {
+		stored, isStored := m.checked.Get(key)
+		if isStored {
+			digestChange -= getDigestTerm(key, stored, origin.Record)
+		}
+		return stored
+	}
 	for index, key := range chunk.Keys {
 		value := chunk.Values[index]
 		if index == 0 && chunk.IsContinuation {
-			stored, _ := m.checked.Get(key)
-			value = append(stored, value...)
+			value = append(readReplacedValue(key), value...)
+		} else if chunk.Start.GetIsScanComplete() { // The scan visits each key once.
+			readReplacedValue(key)
 		}
 		m.checked.Set(key, value)
+		digestChange += getDigestTerm(key, value, origin.Record)
 	}
 	for _, key := range chunk.DeletedKeys {
+		readReplacedValue(key)
 		m.checked.Delete(key)
+	}
+	if origin.Digest != nil {
+		origin.Digest = new(*origin.Digest + digestChange)
 	}
 }
 

@@ -101,7 +101,7 @@ func (t *transaction) executeCommand() *journalpb.Result {
 	if isBlockedByPurge(t.command, t.shard) {
 		return &journalpb.Result{Refusal: newPendingPurgeRefusal()}
 	}
-	if reason := t.executeAction(); reason != nil {
+	if reason := t.executeActionOrRefuse(); reason != nil {
 		t.buffer.discardWrites()
 		t.result = &journalpb.Result{Refusal: reason}
 	} else {

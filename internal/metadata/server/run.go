@@ -69,6 +69,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	s.controlClient.OnChange(s.updatePlacements)
 	s.controlClient.Router().AddAddressSource(s.host.ListPeerAddresses)
 	s.controlClient.AddStatsSource(func(stats *control.NodeStats) { stats.Alarms = append(stats.Alarms, s.host.ListDuplicateAlarms()...) })
+	s.controlClient.AddStatsSource(func(stats *control.NodeStats) { stats.Alarms = append(stats.Alarms, s.shardService.ListDamageAlarms()...) })
 	s.controlClient.AddStatsSource(s.reportSlowNodes)
 	s.controlClient.HandleRelayRequests()
 	s.controlClient.HandleCachedMapRequests(s.controlService.LocalMap)
@@ -181,7 +182,7 @@ func (s *server) runAfterRegistration(ctx context.Context) error {
 		monitor.Run(ctx, s.runtime.Logger, s.isControlLeader)
 	})
 	tasks.Go(func() {
-		kinds := map[string]jobs.Kind{gc.JobKind: collector.RunJob, fsck.JobKind: fsck.RunJob}
+		kinds := map[string]jobs.Kind{gc.JobKind: collector.RunJob, fsck.JobKind: checker.RunJob}
 		jobs.Coordinator{Runtime: s.runtime, Control: s.controlClient, Environment: environment, Kinds: kinds, GetLeaderTerm: s.getControlLeaderTerm}.Run(ctx)
 	})
 	collector.RunPeriodically(ctx, s.runtime, s.controlClient, s.isControlLeader)

@@ -204,6 +204,9 @@ func (s *Service) answerFromSnapshot(batch []pendingQuery) {
 			if err := state.Err(); err != nil {
 				return err
 			}
+			if pending.replica.recordRefusedDamage(answer.Refusal); len(answer.DamagedRecords) > 0 {
+				pending.replica.recordDamage(answer.DamagedRecords[0].Description)
+			}
 			if answers, answerBytes = append(answers, answer), answerBytes+answer.SizeVT(); answerBytes > maxHeldAnswerBytes {
 				sendAnswers()
 			}

@@ -38,6 +38,7 @@ type replica struct {
 	splits             atomic.Pointer[journal.SplitSummary]
 	// applyTime is the total time.Duration of Apply.
 	applyTime atomic.Int64
+	damage    atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// retained holds consecutive batches, of which the last has the feed position lastPosition.
@@ -73,6 +74,9 @@ func (r *replica) Apply(state kv.ReadWriter, _ uint64, entry []byte) any {
 	startTime := time.Now()
 	results, events := r.machine.Apply(state, entry)
 	r.applyTime.Add(int64(time.Since(startTime)))
+	for _, result := range results {
+		r.recordRefusedDamage(result.Refusal)
+	}
 	if !events.IsEmpty() {
 		r.unpublished = append(r.unpublished, events)
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -130,6 +131,9 @@ func (s *Service) startSplitDriver(ctx context.Context, id multiraft.GroupID, pa
 			if hasProgressed && err == nil {
 				warningTime = time.Now()
 				continue
+			}
+			if errors.Is(err, split.ErrCopyDiffers) {
+				s.getReplica(id).recordDamage(err.Error())
 			}
 			if time.Since(warningTime) > splitWarningInterval {
 				warningTime = time.Now()

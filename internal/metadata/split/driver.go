@@ -6,6 +6,8 @@ package split
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +18,9 @@ import (
 
 // DefaultLimits keep the apply time of a chunk or of a pruning command near 10 ms.
 var DefaultLimits = journal.ChunkLimits{KeyCount: 8192, ByteCount: 1 << 20}
+
+// ErrCopyDiffers stops a split before its pruning.
+var ErrCopyDiffers = errors.New("the child's import differs from the parent's copy, which is therefore kept")
 
 // Shards sends requests to the leaders of shards. It is a subset of shard.Transport.
 type Shards interface {
@@ -46,6 +51,9 @@ type Driver struct {
 
 	// origin is the child's state after this driver's last command, or nil. It saves a read in each step.
 	origin *journalpb.Origin
+	// digest belongs to the parent's copy for digestSplitID in digestAttempt.
+	digest                       journal.DigestProgress
+	digestSplitID, digestAttempt uint64
 }
 
 // RunStep sends at most one command. Unless hasProgressed is set, the caller waits briefly before the next step.
@@ -113,12 +121,40 @@ func (d *Driver) inspectChild(ctx context.Context, source journal.SplitSource) (
 	case split.Phase == journalpb.Split_COPYING:
 		return false, nil // The snapshot is stale.
 	}
+	if isEqual, err := d.compareDigests(split, status.Origin); !isEqual {
+		return err == nil, err
+	}
 	// A forced recovery may keep any one voter of the child. If that is not active, the parent's copy is needed again.
 	answers, err := d.Environment.QueryVoters(ctx, int(split.Child.Shard), newStatusQuery(source.HistoryID))
 	if err != nil || slices.ContainsFunc(answers, func(answer *journalpb.Answer) bool { return !isActiveChild(answer.SplitStatus, split.Child) }) {
 		return false, err
 	}
 	return true, d.pruneParent(ctx, source)
+}
+
+// compareDigests examines a part of the parent's copy, and reports whether that copy is now known to equal what the child imported.
+// The comparison is omitted after a change of history, which may have discarded a part of the parent's copy.
+func (d *Driver) compareDigests(split *journalpb.Split, origin *journalpb.Origin) (isEqual bool, err error) {
+	if origin.Digest == nil || origin.Attempt != split.Attempt {
+		return true, nil
+	}
+	if d.digestSplitID != split.Child.SplitId || d.digestAttempt != split.Attempt {
+		d.digest, d.digestSplitID, d.digestAttempt = journal.DigestProgress{}, split.Child.SplitId, split.Attempt
+	}
+	progress := d.digest
+	if err := d.Environment.ViewParent(func(state kv.Reader) error {
+		source := journal.NewSplitSource(state)
+		if current := source.Split; !progress.IsComplete && current.GetPhase() == journalpb.Split_CUT && current.Child.SplitId == d.digestSplitID && current.Attempt == d.digestAttempt {
+			progress = source.AdvanceDigest(progress, d.Limits.KeyCount)
+		}
+		return nil
+	}); err != nil {
+		return false, err
+	}
+	if d.digest = progress; progress.IsComplete && progress.Digest != *origin.Digest {
+		return false, fmt.Errorf("split %d to shard %d: %w", split.Child.SplitId, split.Child.Shard, ErrCopyDiffers)
+	}
+	return progress.IsComplete, nil
 }
 
 func (d *Driver) shouldFreeze(split *journalpb.Split, position *journalpb.ImportPosition) bool {

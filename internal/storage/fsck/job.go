@@ -15,7 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// JobKind names the jobs of RunJob, whose arguments are an api.FsckRequest.
+// JobKind names the jobs of Checker.RunJob, whose arguments are an api.FsckRequest.
 const JobKind = "fsck"
 
 // MethodCheckSlice is served by metadata nodes.
@@ -67,7 +67,7 @@ type sliceTask struct {
 
 // RunJob is the jobs.Kind of a check. Its result is an api.FsckReport for NameDamagedRevisions.
 // If it finds lost blocks, the cluster is unhealthy by the time it returns.
-func RunJob(ctx context.Context, run *jobs.Run) (any, error) {
+func (c Checker) RunJob(ctx context.Context, run *jobs.Run) (any, error) {
 	var request api.FsckRequest
 	report := newReport()
 	isResumed, err := run.Load(&request, &report)
@@ -80,6 +80,9 @@ func RunJob(ctx context.Context, run *jobs.Run) (any, error) {
 	err = jobs.Distribute(ctx, run, MethodCheckSlice,
 		func() sliceTask { return sliceTask{JobID: run.GetID(), IndexOnly: request.Quick} },
 		func(result checkResult) { mergeReport(&report, result.Report) })
+	if err == nil {
+		err = addDamagedRecords(ctx, c.Shards, &report)
+	}
 	return report, err
 }
 

@@ -198,9 +198,11 @@ type Query struct {
 	ListsRestorable bool               `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"` // For LIST_DELETED.
 	FurtherUsers    []string           `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`           // For LIST_NAMESPACES, from version 4. Their memberships name their user.
 	// For LIST_NAMESPACES, LIST_REFERENCES, FIND_REVISIONS, FILTER_REFERENCED_BLOCKS and LIST_LOST_BLOCKS.
-	Coverage        *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	Caller          *Caller   `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
-	ArrivalUnixNano int64     `protobuf:"fixed64,161,opt,name=arrival_unix_nano,json=arrivalUnixNano,proto3" json:"arrival_unix_nano,omitempty"` // The replica sets it to the cluster's time, by which memberships expire.
+	Coverage *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Caller   *Caller   `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Makes a FIND_REVISIONS without hashes return damaged_records. A release before version 5 then finds nothing.
+	ChecksRecords   bool  `protobuf:"varint,210,opt,name=checks_records,json=checksRecords,proto3" json:"checks_records,omitempty"`
+	ArrivalUnixNano int64 `protobuf:"fixed64,161,opt,name=arrival_unix_nano,json=arrivalUnixNano,proto3" json:"arrival_unix_nano,omitempty"` // The replica sets it to the cluster's time, by which memberships expire.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *Query) GetCaller() *Caller {
 	return nil
 }
 
+func (x *Query) GetChecksRecords() bool {
+	if x != nil {
+		return x.ChecksRecords
+	}
+	return false
+}
+
 func (x *Query) GetArrivalUnixNano() int64 {
 	if x != nil {
 		return x.ArrivalUnixNano
@@ -498,6 +507,7 @@ type Answer struct {
 	ReplayCommand        *Command          `protobuf:"bytes,61,opt,name=replay_command,json=replayCommand,proto3" json:"replay_command,omitempty"` // For PLAN_REPLAY. Absent if the revocation is in effect.
 	SplitStatus          *SplitStatus      `protobuf:"bytes,90,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
 	GroupMemberships     []*Membership     `protobuf:"bytes,160,rep,name=group_memberships,json=groupMemberships,proto3" json:"group_memberships,omitempty"` // For LIST_MEMBERS. Each user is the principal of a group.
+	DamagedRecords       []*DamagedRecord  `protobuf:"bytes,210,rep,name=damaged_records,json=damagedRecords,proto3" json:"damaged_records,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -770,6 +780,74 @@ func (x *Answer) GetGroupMemberships() []*Membership {
 	return nil
 }
 
+func (x *Answer) GetDamagedRecords() []*DamagedRecord {
+	if x != nil {
+		return x.DamagedRecords
+	}
+	return nil
+}
+
+// DamagedRecord is the compact form of api.FsckRecord.
+type DamagedRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	NamespaceName string                 `protobuf:"bytes,2,opt,name=namespace_name,json=namespaceName,proto3" json:"namespace_name,omitempty"`
+	Description   string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DamagedRecord) Reset() {
+	*x = DamagedRecord{}
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DamagedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DamagedRecord) ProtoMessage() {}
+
+func (x *DamagedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DamagedRecord.ProtoReflect.Descriptor instead.
+func (*DamagedRecord) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DamagedRecord) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *DamagedRecord) GetNamespaceName() string {
+	if x != nil {
+		return x.NamespaceName
+	}
+	return ""
+}
+
+func (x *DamagedRecord) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 // Fork is the compact form of api.Fork.
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -781,7 +859,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +871,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +884,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fork) GetHistoryId() string {
@@ -835,7 +913,7 @@ type UndeletionStep struct {
 
 func (x *UndeletionStep) Reset() {
 	*x = UndeletionStep{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +925,7 @@ func (x *UndeletionStep) String() string {
 func (*UndeletionStep) ProtoMessage() {}
 
 func (x *UndeletionStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +938,7 @@ func (x *UndeletionStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeletionStep.ProtoReflect.Descriptor instead.
 func (*UndeletionStep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UndeletionStep) GetPath() string {
@@ -902,7 +980,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +992,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1005,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Membership) GetNamespace() uint64 {
@@ -1005,7 +1083,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1095,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1108,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Content) GetContentId() []byte {
@@ -1069,7 +1147,7 @@ type BlockUse struct {
 
 func (x *BlockUse) Reset() {
 	*x = BlockUse{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1159,7 @@ func (x *BlockUse) String() string {
 func (*BlockUse) ProtoMessage() {}
 
 func (x *BlockUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1172,7 @@ func (x *BlockUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockUse.ProtoReflect.Descriptor instead.
 func (*BlockUse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlockUse) GetNamespace() uint64 {
@@ -1152,7 +1230,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[7]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1242,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[7]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1255,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LostRange) GetFileId() uint64 {
@@ -1212,7 +1290,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a0internal/metadata/journal/journalpb/webdav.proto\"\xda\x0e\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a0internal/metadata/journal/journalpb/webdav.proto\"\x82\x0f\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1250,7 +1328,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\x12#\n" +
 	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\x128\n" +
 	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\x123\n" +
-	"\x06caller\x18\xa0\x01 \x01(\v2\x1a.tessera.journal.v1.CallerR\x06caller\x12+\n" +
+	"\x06caller\x18\xa0\x01 \x01(\v2\x1a.tessera.journal.v1.CallerR\x06caller\x12&\n" +
+	"\x0echecks_records\x18\xd2\x01 \x01(\bR\rchecksRecords\x12+\n" +
 	"\x11arrival_unix_nano\x18\xa1\x01 \x01(\x10R\x0farrivalUnixNano\"\xa5\x05\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
@@ -1288,7 +1367,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
 	"\vPLAN_REPLAY\x10<\x12\x14\n" +
 	"\x10GET_SPLIT_STATUS\x10Z\x12\x12\n" +
-	"\x0eFIND_NAMESPACE\x10[\"\xf4\r\n" +
+	"\x0eFIND_NAMESPACE\x10[\"\xc1\x0e\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1327,7 +1406,12 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\rrole_versions\x18< \x01(\v2 .tessera.journal.v1.RoleVersionsR\froleVersions\x12B\n" +
 	"\x0ereplay_command\x18= \x01(\v2\x1b.tessera.journal.v1.CommandR\rreplayCommand\x12B\n" +
 	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\x12L\n" +
-	"\x11group_memberships\x18\xa0\x01 \x03(\v2\x1e.tessera.journal.v1.MembershipR\x10groupMemberships\"7\n" +
+	"\x11group_memberships\x18\xa0\x01 \x03(\v2\x1e.tessera.journal.v1.MembershipR\x10groupMemberships\x12K\n" +
+	"\x0fdamaged_records\x18\xd2\x01 \x03(\v2!.tessera.journal.v1.DamagedRecordR\x0edamagedRecords\"v\n" +
+	"\rDamagedRecord\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +
+	"\x0enamespace_name\x18\x02 \x01(\tR\rnamespaceName\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"7\n" +
 	"\x04Fork\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x10\n" +
@@ -1379,71 +1463,73 @@ func file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_journal_journalpb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_journal_journalpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_metadata_journal_journalpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
 	(Query_Type)(0),           // 0: tessera.journal.v1.Query.Type
 	(*Query)(nil),             // 1: tessera.journal.v1.Query
 	(*Answer)(nil),            // 2: tessera.journal.v1.Answer
-	(*Fork)(nil),              // 3: tessera.journal.v1.Fork
-	(*UndeletionStep)(nil),    // 4: tessera.journal.v1.UndeletionStep
-	(*Membership)(nil),        // 5: tessera.journal.v1.Membership
-	(*Content)(nil),           // 6: tessera.journal.v1.Content
-	(*BlockUse)(nil),          // 7: tessera.journal.v1.BlockUse
-	(*LostRange)(nil),         // 8: tessera.journal.v1.LostRange
-	(*Command)(nil),           // 9: tessera.journal.v1.Command
-	(*BlockScanPosition)(nil), // 10: tessera.journal.v1.BlockScanPosition
-	(*WebDAVQuery)(nil),       // 11: tessera.journal.v1.WebDAVQuery
-	(*Revocation)(nil),        // 12: tessera.journal.v1.Revocation
-	(*Coverage)(nil),          // 13: tessera.journal.v1.Coverage
-	(*Caller)(nil),            // 14: tessera.journal.v1.Caller
-	(*Refusal)(nil),           // 15: tessera.journal.v1.Refusal
-	(*Lock)(nil),              // 16: tessera.journal.v1.Lock
-	(*Result)(nil),            // 17: tessera.journal.v1.Result
-	(*NamespaceSummary)(nil),  // 18: tessera.journal.v1.NamespaceSummary
-	(*BlockScan)(nil),         // 19: tessera.journal.v1.BlockScan
-	(*AuditRecord)(nil),       // 20: tessera.journal.v1.AuditRecord
-	(*WebDAVAnswer)(nil),      // 21: tessera.journal.v1.WebDAVAnswer
-	(*RoleVersions)(nil),      // 22: tessera.journal.v1.RoleVersions
-	(*SplitStatus)(nil),       // 23: tessera.journal.v1.SplitStatus
-	(*Operation)(nil),         // 24: tessera.journal.v1.Operation
-	(*Join)(nil),              // 25: tessera.journal.v1.Join
-	(*PagedContent)(nil),      // 26: tessera.journal.v1.PagedContent
+	(*DamagedRecord)(nil),     // 3: tessera.journal.v1.DamagedRecord
+	(*Fork)(nil),              // 4: tessera.journal.v1.Fork
+	(*UndeletionStep)(nil),    // 5: tessera.journal.v1.UndeletionStep
+	(*Membership)(nil),        // 6: tessera.journal.v1.Membership
+	(*Content)(nil),           // 7: tessera.journal.v1.Content
+	(*BlockUse)(nil),          // 8: tessera.journal.v1.BlockUse
+	(*LostRange)(nil),         // 9: tessera.journal.v1.LostRange
+	(*Command)(nil),           // 10: tessera.journal.v1.Command
+	(*BlockScanPosition)(nil), // 11: tessera.journal.v1.BlockScanPosition
+	(*WebDAVQuery)(nil),       // 12: tessera.journal.v1.WebDAVQuery
+	(*Revocation)(nil),        // 13: tessera.journal.v1.Revocation
+	(*Coverage)(nil),          // 14: tessera.journal.v1.Coverage
+	(*Caller)(nil),            // 15: tessera.journal.v1.Caller
+	(*Refusal)(nil),           // 16: tessera.journal.v1.Refusal
+	(*Lock)(nil),              // 17: tessera.journal.v1.Lock
+	(*Result)(nil),            // 18: tessera.journal.v1.Result
+	(*NamespaceSummary)(nil),  // 19: tessera.journal.v1.NamespaceSummary
+	(*BlockScan)(nil),         // 20: tessera.journal.v1.BlockScan
+	(*AuditRecord)(nil),       // 21: tessera.journal.v1.AuditRecord
+	(*WebDAVAnswer)(nil),      // 22: tessera.journal.v1.WebDAVAnswer
+	(*RoleVersions)(nil),      // 23: tessera.journal.v1.RoleVersions
+	(*SplitStatus)(nil),       // 24: tessera.journal.v1.SplitStatus
+	(*Operation)(nil),         // 25: tessera.journal.v1.Operation
+	(*Join)(nil),              // 26: tessera.journal.v1.Join
+	(*PagedContent)(nil),      // 27: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
-	9,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
-	10, // 2: tessera.journal.v1.Query.scan_position:type_name -> tessera.journal.v1.BlockScanPosition
-	11, // 3: tessera.journal.v1.Query.webdav:type_name -> tessera.journal.v1.WebDAVQuery
-	12, // 4: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
-	13, // 5: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
-	14, // 6: tessera.journal.v1.Query.caller:type_name -> tessera.journal.v1.Caller
-	15, // 7: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	5,  // 8: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	6,  // 9: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	16, // 10: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	17, // 11: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	7,  // 12: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	18, // 13: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
-	19, // 14: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
-	20, // 15: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	6,  // 16: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	8,  // 17: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	8,  // 18: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	4,  // 19: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
-	21, // 20: tessera.journal.v1.Answer.webdav:type_name -> tessera.journal.v1.WebDAVAnswer
-	3,  // 21: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
-	22, // 22: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
-	9,  // 23: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
-	23, // 24: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
-	5,  // 25: tessera.journal.v1.Answer.group_memberships:type_name -> tessera.journal.v1.Membership
-	24, // 26: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
-	25, // 27: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	26, // 28: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
+	11, // 2: tessera.journal.v1.Query.scan_position:type_name -> tessera.journal.v1.BlockScanPosition
+	12, // 3: tessera.journal.v1.Query.webdav:type_name -> tessera.journal.v1.WebDAVQuery
+	13, // 4: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
+	14, // 5: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
+	15, // 6: tessera.journal.v1.Query.caller:type_name -> tessera.journal.v1.Caller
+	16, // 7: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	6,  // 8: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	7,  // 9: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	17, // 10: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	18, // 11: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	8,  // 12: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	19, // 13: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
+	20, // 14: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
+	21, // 15: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	7,  // 16: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	9,  // 17: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	9,  // 18: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	5,  // 19: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	22, // 20: tessera.journal.v1.Answer.webdav:type_name -> tessera.journal.v1.WebDAVAnswer
+	4,  // 21: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
+	23, // 22: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
+	10, // 23: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
+	24, // 24: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
+	6,  // 25: tessera.journal.v1.Answer.group_memberships:type_name -> tessera.journal.v1.Membership
+	3,  // 26: tessera.journal.v1.Answer.damaged_records:type_name -> tessera.journal.v1.DamagedRecord
+	25, // 27: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	26, // 28: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	27, // 29: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }
@@ -1463,7 +1549,7 @@ func file_internal_metadata_journal_journalpb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_journal_journalpb_query_proto_rawDesc), len(file_internal_metadata_journal_journalpb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -368,11 +368,13 @@ func (x *InheritedState) GetPurgingNamespaces() []uint64 {
 
 // Origin is the state of a child shard's import.
 type Origin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *ChildRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"` // Absent until the first ResetImport.
-	Attempt       uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Position      *ImportPosition        `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	IsActive      bool                   `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Record   *ChildRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"` // Absent until the first ResetImport.
+	Attempt  uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Position *ImportPosition        `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	IsActive bool                   `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	// The digest of the range's pairs that the import has stored. Absent if the attempt began before version 5.
+	Digest        *uint64 `protobuf:"fixed64,6,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *Origin) GetIsActive() bool {
 		return x.IsActive
 	}
 	return false
+}
+
+func (x *Origin) GetDigest() uint64 {
+	if x != nil && x.Digest != nil {
+		return *x.Digest
+	}
+	return 0
 }
 
 // ImportPosition is the next pair to copy: first by key, and then by change number.
@@ -939,12 +948,14 @@ const file_internal_metadata_journal_journalpb_split_proto_rawDesc = "" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\"\n" +
 	"\rfile_id_floor\x18\x03 \x01(\x04R\vfileIdFloor\x12#\n" +
 	"\rhistory_count\x18\x04 \x01(\x04R\fhistoryCount\x12-\n" +
-	"\x12purging_namespaces\x18\x05 \x03(\x06R\x11purgingNamespaces\"\xb8\x01\n" +
+	"\x12purging_namespaces\x18\x05 \x03(\x06R\x11purgingNamespaces\"\xe0\x01\n" +
 	"\x06Origin\x127\n" +
 	"\x06record\x18\x01 \x01(\v2\x1f.tessera.journal.v1.ChildRecordR\x06record\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12>\n" +
 	"\bposition\x18\x04 \x01(\v2\".tessera.journal.v1.ImportPositionR\bposition\x12\x1b\n" +
-	"\tis_active\x18\x05 \x01(\bR\bisActive\"\x94\x01\n" +
+	"\tis_active\x18\x05 \x01(\bR\bisActive\x12\x1b\n" +
+	"\x06digest\x18\x06 \x01(\x06H\x00R\x06digest\x88\x01\x01B\t\n" +
+	"\a_digest\"\x94\x01\n" +
 	"\x0eImportPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10is_scan_complete\x18\x02 \x01(\bR\x0eisScanComplete\x12#\n" +
@@ -1035,6 +1046,7 @@ func file_internal_metadata_journal_journalpb_split_proto_init() {
 	if File_internal_metadata_journal_journalpb_split_proto != nil {
 		return
 	}
+	file_internal_metadata_journal_journalpb_split_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_metadata_journal_journalpb_split_proto_msgTypes[7].OneofWrappers = []any{
 		(*SplitCommand_Begin)(nil),
 		(*SplitCommand_Abort)(nil),

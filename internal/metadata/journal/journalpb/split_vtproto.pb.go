@@ -290,6 +290,12 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Digest != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Digest))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.IsActive {
 		i--
 		if m.IsActive {
@@ -900,6 +906,9 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.IsActive {
 		n += 2
+	}
+	if m.Digest != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1857,6 +1866,17 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsActive = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Digest = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3614,6 +3634,17 @@ func (m *Origin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsActive = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Digest = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
