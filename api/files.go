@@ -101,7 +101,19 @@ type LockList struct {
 
 // PurgeRequest asks to erase every revision of one file. It has a FileID, or a Path that only one file has had.
 type PurgeRequest struct {
-	Path        string `json:"path,omitempty"`
-	FileID      FileID `json:"file_id,omitzero"`
-	IsConfirmed bool   `json:"confirm"`
+	Path   string `json:"path,omitempty"`
+	FileID FileID `json:"file_id,omitzero"`
+	// Revision may accompany FileID. The purge is then refused if the file has a later one.
+	Revision    Seq  `json:"revision,omitzero"`
+	IsConfirmed bool `json:"confirm"`
+}
+
+// PurgeTargetClusterVersion is the cluster version that PurgeTarget and PurgeRequest.Revision need.
+const PurgeTargetClusterVersion = 5
+
+// PurgeTarget is the file that a purge would erase, with its last revision and its last path.
+type PurgeTarget struct {
+	FileID   FileID `json:"file_id"`
+	Revision Seq    `json:"revision"`
+	Path     string `json:"path"`
 }

@@ -399,6 +399,24 @@ paths:
   /v1/namespaces/{namespace}/purge:
     parameters:
       - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: resolvePurgeTarget
+      tags: [Files]
+      summary: Find the file that a purge would erase
+      description: "It has the conditions and refusals of the purge, and changes nothing. It needs cluster version 5."
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - {name: file_id, in: query, description: "A file, in place of `path`.", schema: {$ref: "#/components/schemas/FileID"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PurgeTarget"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
     post:
       operationId: purgeFile
       tags: [Files]
@@ -3241,7 +3259,20 @@ components:
       properties:
         file_id: {$ref: "#/components/schemas/FileID"}
         path: {type: string}
+        revision:
+          description: >-
+            With `file_id`, the last revision that the sender saw. If the file has another, the purge gives `invalid_state`.
+            Without it, a request that arrives late erases whatever is there by then. It needs cluster version 5.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
         confirm: {type: boolean}
+    PurgeTarget:
+      description: The file that a purge would erase, with its last revision and its last path.
+      type: object
+      required: [file_id, revision, path]
+      properties:
+        file_id: {$ref: "#/components/schemas/FileID"}
+        revision: {$ref: "#/components/schemas/Seq"}
+        path: {type: string}
     Change:
       description: "The effect of a commit on one entry, with the entry's state after it."
       type: object

@@ -54,17 +54,3 @@ func (c *Client) Commit(ctx context.Context, namespace api.NamespaceID, commit C
 func (c *Client) Apply(ctx context.Context, namespace api.NamespaceID, operations ...api.Operation) (api.CommitResult, error) {
 	return c.Commit(ctx, namespace, Commit{Operations: operations})
 }
-
-// Purge irreversibly erases every revision of the file at path. It requires an
-// administrator and the purge.enabled setting. If the path has held another file that
-// is not purged, the problem has api.CodeInvalidState and FileIDs; see PurgeByID.
-func (c *Client) Purge(ctx context.Context, namespace api.NamespaceID, path string) (api.FileResult, error) {
-	call := newNamespaceRequest(http.MethodPost, namespace, "/purge", nil)
-	return callJSON[api.FileResult](ctx, c, call, api.PurgeRequest{Path: path, IsConfirmed: true})
-}
-
-// PurgeByID is Purge for the file with fileID, wherever it is or was.
-func (c *Client) PurgeByID(ctx context.Context, namespace api.NamespaceID, fileID api.FileID) (api.FileResult, error) {
-	call := newNamespaceRequest(http.MethodPost, namespace, "/purge", nil)
-	return callJSON[api.FileResult](ctx, c, call, api.PurgeRequest{FileID: fileID, IsConfirmed: true})
-}

@@ -55,7 +55,7 @@ func (c *Client) NewUndeleteJob(ctx context.Context, namespaceID api.NamespaceID
 		if len(plan.OmittedPaths) == 0 {
 			return notDeletedError
 		}
-		return api.NewProblem(api.CodeConflict, "%d deleted entries, such as %q, are left out because another version exists; rename %q first",
+		return api.NewProblem(api.CodeConflict, "%d deleted entries, such as %q, are left out because another version exists or theirs is purged; rename %q first",
 			len(plan.OmittedPaths), plan.OmittedPaths[0], entryPath)
 	}
 	return job, nil

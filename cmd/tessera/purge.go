@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,8 @@ func init() {
 		Short: "Irreversibly erase every revision of a file, or superseded versions",
 		Long: `Erase every revision of a file, leaving a tombstone at each seq. Garbage collection erases
 its blocks after gc.grace_period and gc.trash_period, by default within five days.
-It requires an administrator and the setting purge.enabled.
+It requires an administrator and the setting purge.enabled. It prints its target first, and
+refuses a REMOTE that matches more than one namespace of the cluster.
 
 If several files have had the path, the command lists their IDs and erases nothing.
 "tessera log NAMESPACE: --file-id ID" shows the history of each.
@@ -35,7 +37,7 @@ deleted one, and what an open conflict needs. --dry-run lists the versions and e
 		GroupID: groupOperation,
 		Args:    cobra.ExactArgs(1),
 		RunE: withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
-			target, err := resolveAdministered(command.Context(), sdk, arguments[0], resolveRemote)
+			target, err := resolveAmongAllNamespaces(command.Context(), sdk, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -70,6 +72,7 @@ func (f purgeFlags) runSupersededPurge(ctx context.Context, target remote, argum
 	case !f.isConfirmed:
 		return errPurgeUnconfirmed
 	}
+	printPurgeTarget(target, api.PurgeTarget{Path: target.path, FileID: api.FileID(f.fileID)})
 	return purgeSuperseded(ctx, target, client.SupersededPurge{Path: target.path, FileID: api.FileID(f.fileID), OlderThan: olderThan, IsDryRun: f.isDryRun})
 }
 
@@ -81,23 +84,35 @@ func (f purgeFlags) runFilePurge(ctx context.Context, target remote, argument st
 		return newUsageError("REMOTE is %q and --file-id is %d; expected either a path or a file ID", argument, f.fileID)
 	case !f.isConfirmed:
 		return errPurgeUnconfirmed
-	case f.fileID == 0:
-		return purgePath(ctx, target)
 	}
-	result, err := target.sdk.PurgeByID(ctx, target.namespace.ID, api.FileID(f.fileID))
-	if err != nil {
+	file, err := target.sdk.ResolvePurgeTarget(ctx, target.namespace.ID, target.path, api.FileID(f.fileID))
+	var result api.FileResult
+	if err == nil {
+		printPurgeTarget(target, file)
+		result, err = target.sdk.PurgeTarget(ctx, target.namespace.ID, file)
+	}
+	switch {
+	case api.GetCode(err) == api.CodeInvalidState && file.FileID == 0 && f.fileID == 0:
+		return fmt.Errorf("%w\nTo select a file by its ID, run: tessera purge %s: --file-id ID --yes", err, target.namespace.ID)
+	case err != nil:
 		return err
+	case f.fileID == 0:
+		return printResult(result, "Purged %s at seq %d.", target.path, result.Revision)
 	}
 	return printResult(result, "Purged file ID %d at seq %d.", f.fileID, result.Revision)
 }
 
-func purgePath(ctx context.Context, target remote) error {
-	result, err := target.sdk.Purge(ctx, target.namespace.ID, target.path)
-	if api.GetCode(err) == api.CodeInvalidState {
-		return fmt.Errorf("%w\nTo select a file by its ID, run: tessera purge %s: --file-id ID --yes", err, target.namespace.ID)
+// printPurgeTarget omits the fields of selected that are not set.
+func printPurgeTarget(target remote, selected api.PurgeTarget) {
+	description := fmt.Sprintf("Target: namespace %q (ID %s)", target.namespace.Name, target.namespace.ID)
+	if selected.Path != "" {
+		description += fmt.Sprintf(", path %q", selected.Path)
 	}
-	if err != nil {
-		return err
+	if selected.FileID != 0 {
+		description += fmt.Sprint(", file ID ", selected.FileID)
 	}
-	return printResult(result, "Purged %s at seq %d.", target.path, result.Revision)
+	if selected.Revision != 0 {
+		description += fmt.Sprint(", last revision ", selected.Revision)
+	}
+	writeRow(os.Stderr, description)
 }

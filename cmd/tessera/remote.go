@@ -55,14 +55,48 @@ func resolveAdministered(ctx context.Context, sdk *client.Client, argument strin
 	if api.GetCode(err) != api.CodeNamespaceNotFound {
 		return target, err
 	}
-	name, remotePath, _ := strings.Cut(argument, ":")
-	namespace, anyError := sdk.ResolveAnyNamespace(ctx, name)
-	if api.GetCode(anyError) == api.CodeNamespaceNotFound {
-		return target, err
-	} else if anyError != nil {
+	if target, anyError := resolveAmongAllNamespaces(ctx, sdk, argument); api.GetCode(anyError) != api.CodeNamespaceNotFound {
 		return target, anyError
 	}
-	return newRemote(sdk, namespace, remotePath)
+	return target, err
+}
+
+// resolveAmongAllNamespaces is resolveRemote that, for an administrator, matches argument against every namespace
+// of the cluster. A membership gives no namespace precedence, so several matches are an error.
+func resolveAmongAllNamespaces(ctx context.Context, sdk *client.Client, argument string) (remote, error) {
+	identity, err := sdk.GetIdentity(ctx)
+	if err != nil {
+		return remote{}, err
+	}
+	name, remotePath, _ := strings.Cut(argument, ":")
+	if !identity.IsAdministrator || identity.ClusterVersion < api.AdministrationClusterVersion || name == "" || len(name) > api.MaxNameBytes {
+		return resolveRemote(ctx, sdk, argument)
+	}
+	if _, parseError := api.ParseNamespaceID(name); parseError == nil {
+		namespace, err := sdk.ResolveAnyNamespace(ctx, name)
+		if err != nil {
+			return remote{}, err
+		}
+		return newRemote(sdk, namespace, remotePath)
+	}
+	var matches []api.NamespaceSummary
+	for candidate, err := range sdk.ListAllNamespaces(ctx, client.NamespaceQuery{Text: name}) {
+		if err != nil {
+			return remote{}, err
+		}
+		if strings.HasPrefix(argument+":", candidate.Name+":") {
+			matches = append(matches, candidate)
+		}
+	}
+	switch len(matches) {
+	case 0:
+		return remote{}, api.NewProblem(api.CodeNamespaceNotFound, "no namespace has the ID or name %q", name)
+	case 1:
+		namespace := api.Namespace{ID: matches[0].ID, Name: matches[0].Name, Seq: matches[0].Seq, IsArchived: matches[0].IsArchived}
+		return newRemote(sdk, namespace, strings.TrimPrefix(argument[len(namespace.Name):], ":"))
+	}
+	return remote{}, api.NewProblem(api.CodeInvalidRequest, "%q is ambiguous, because it matches %d namespaces; use an ID, such as %s for %q or %s for %q",
+		argument, len(matches), matches[0].ID, matches[0].Name, matches[1].ID, matches[1].Name)
 }
 
 // resolveWholeNamespace is resolveAdministered for an argument without a path.

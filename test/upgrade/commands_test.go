@@ -37,6 +37,9 @@ func (f *fixture) runCommands(url string) {
 		session := commandSession{fixture: f, ctx: ctx, administrator: administrator, owner: owner, guest: guest, namespace: namespace, name: name}
 		session.changeFiles()
 		session.saveConflicts()
+		if f.clusterVersion >= api.AdministrationClusterVersion {
+			session.purgeVersions()
+		}
 		session.changeAccess()
 	}
 

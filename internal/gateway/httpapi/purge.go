@@ -11,10 +11,34 @@ import (
 // PurgeEnabled is off by default because a purge is the only operation that destroys acknowledged revisions.
 var PurgeEnabled = settings.Bool("purge.enabled", false, "Whether administrators can irreversibly erase every revision of a file, or its superseded versions.")
 
-var errPurgeDisabled = api.NewProblem(api.CodeForbidden, "purging is disabled; the cluster setting purge.enabled is false")
+var (
+	errPurgeDisabled = api.NewProblem(api.CodeForbidden, "purging is disabled; the cluster setting purge.enabled is false")
+	errPathAndFileID = api.NewProblem(api.CodeInvalidRequest, "the request has both path and file_id, expected one")
+)
 
 func init() {
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/purge", access: accessAdministrator, handle: bindHandler(fileEndpoints.purgeFile)})
+	registerEndpoint(endpoint{
+		pattern: "GET " + namespacePath + "/purge", parameters: []string{"path", "file_id"}, access: accessAdministrator, handle: bindHandler(fileEndpoints.planPurge),
+	})
+}
+
+func (h fileEndpoints) planPurge(ctx context.Context, call *call) error {
+	fileID, err := call.getUintParameter("file_id")
+	if err != nil {
+		return err
+	}
+	path := call.query.Get("path")
+	if _, err := h.control.Refresh(ctx); err != nil {
+		return err
+	}
+	switch {
+	case !PurgeEnabled.Get(h.runtime.Settings):
+		return errPurgeDisabled
+	case path != "" && fileID != 0:
+		return errPathAndFileID
+	}
+	return call.writeResult(h.shards.PlanPurge(ctx, call.scope, path, api.FileID(fileID)))
 }
 
 func (h fileEndpoints) purgeFile(ctx context.Context, call *call) error {
@@ -50,10 +74,12 @@ func (h fileEndpoints) executePurge(ctx context.Context, call *call, request api
 		return result, err
 	case !request.IsConfirmed:
 		return api.FileResult{}, api.NewProblem(api.CodeInvalidRequest, "confirm is false; a purge irreversibly erases every revision of the file")
+	case request.FileID == 0 && request.Revision != 0:
+		return api.FileResult{}, api.NewProblem(api.CodeInvalidRequest, "revision is %d, which requires file_id", request.Revision)
 	case request.FileID == 0:
 		return h.shards.Purge(ctx, call.scope, call.getIdempotencyKey(), request.Path)
 	case request.Path == "":
-		return h.shards.PurgeByID(ctx, call.scope, call.getIdempotencyKey(), request.FileID)
+		return h.shards.PurgeAtRevision(ctx, call.scope, call.getIdempotencyKey(), request.FileID, request.Revision)
 	}
-	return api.FileResult{}, api.NewProblem(api.CodeInvalidRequest, "the request has both path and file_id, expected one")
+	return api.FileResult{}, errPathAndFileID
 }

@@ -116,6 +116,27 @@ func (t *transaction) purgeFile(purge *journalpb.Purge) *refusal {
 	return nil
 }
 
+// planPurge executes a purge and discards its writes.
+func planPurge(state *writeBuffer, query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	if query.Command.GetPurge() == nil || query.Command.Namespace != query.Namespace {
+		return newRefusal(api.CodeInvalidRequest, "the planned command is not a purge in the namespace of the query")
+	}
+	execution := newTransaction(getShardState(state), state, &Events{}, query.Command, query.ArrivalUnixNano)
+	result := execution.executeCommand()
+	if result.Refusal != nil {
+		return result.Refusal
+	}
+	state.discardWrites()
+	current := &view{state: state, namespace: query.Namespace, seq: currentSeq}
+	if reason := current.loadHead(); reason != nil {
+		return reason
+	}
+	if last := current.withSeq(current.head.Seq).findLastState(result.FileIds[0]); last != nil { // It is nil only after a storage error.
+		appendFileInfo(answer, last, "")
+	}
+	return nil
+}
+
 // erasePurgedRevisions advances the first pending purge of any namespace. It returns false if there is none.
 func (t *transaction) erasePurgedRevisions() bool {
 	for key, value := range scanPrefix(t.state, newKey(prefixPendingPurge)) {

@@ -13,7 +13,7 @@ import (
 // such as moves. The next version supersedes it. LIST_SUPERSEDED plans a purge, and PurgeSuperseded checks each version
 // again and releases its blocks. Invariants:
 //
-//  1. The last version of a file is never purged, even if the file is deleted.
+//  1. The last version of a file that some seq shows is never purged, even if the file is deleted.
 //  2. Only the content becomes unreadable. The journal and the listings at earlier seqs do not change, so no device takes a purge for a deletion.
 //  3. The revision that holds the references is purged last, and stays recognizable, so the order of purges does not matter.
 //
@@ -33,6 +33,8 @@ const (
 type supersessionRules struct {
 	*view
 	beforeUnixNano int64
+	// acceptsHiddenSuccessor is set for a command of format version 4.
+	acceptsHiddenSuccessor bool
 	// isInConflict has both files of each open conflict.
 	isInConflict map[uint64]bool
 	// isMarkedSave has the file ID and the revision of the save of each open mark.
@@ -71,29 +73,49 @@ func (v *view) loadSupersessionRules(beforeUnixNano int64) (*supersessionRules, 
 	return rules, nil
 }
 
+func startsVersion(revision *node) bool {
+	return revision.HoldsReferences || revision.HasReleasedReferences
+}
+
+// isSuccessor is false for a version that no seq shows, because its commit also deleted the file or an ancestor.
+func (r *supersessionRules) isSuccessor(revision *node) bool {
+	return startsVersion(revision) && (r.acceptsHiddenSuccessor || r.withSeq(revision.Revision).findByID(revision.FileId) != nil)
+}
+
+// hasLostBlock reports whether the shard lists a block of revision as lost.
+func (v *view) hasLostBlock(revision *node) bool {
+	for _, ref := range v.iterateBlocks(revision, 0) {
+		if _, isLost := v.state.Get(newLostBlockKey(ref.Hash[:])); isLost {
+			return true
+		}
+	}
+	return false
+}
+
 // findPurgeableRevisions returns the unpurged revisions of the version that starts with first, oldest first, or nil if it must be kept.
 func (r *supersessionRules) findPurgeableRevisions(first *node) []*node {
 	if !first.GetHoldsReferences() || first.Size == 0 || first.TimeUnixNano > r.beforeUnixNano || r.isInConflict[first.FileId] {
 		return nil
 	}
-	successor, revisions := r.getNode(first.FileId), []*node{first}
-	if successor == nil || successor.IsPurged {
+	last := r.getNode(first.FileId)
+	if last == nil || last.IsPurged {
 		return nil
 	}
+	successor, revisions, isReplaced := last, []*node{first}, false
 	lower, upper := newKey(prefixOldNode, r.namespace, first.FileId, first.Revision+1), newKey(prefixOldNode, r.namespace, first.FileId+1)
 	for _, later := range decodeRecords[node](r.state.Scan(lower, upper)) {
-		if later.HoldsReferences || later.HasReleasedReferences {
+		if r.isSuccessor(later) {
 			successor = later
 			break
 		}
-		if !later.IsDeleted && !later.IsContentPurged {
+		if isReplaced = isReplaced || startsVersion(later); !isReplaced && !later.IsDeleted && !later.IsContentPurged {
 			revisions = append(revisions, later)
 		}
 	}
 	markIndex, _ := slices.BinarySearch(r.markedSeqs, first.Revision)
 	isMarked := markIndex < len(r.markedSeqs) && r.markedSeqs[markIndex] < successor.Revision ||
 		slices.ContainsFunc(revisions, func(revision *node) bool { return r.isMarkedSave[[2]uint64{revision.FileId, revision.Revision}] })
-	if isMarked || !successor.HoldsReferences && !successor.HasReleasedReferences || successor.TimeUnixNano > r.beforeUnixNano {
+	if isMarked || successor == last && !r.isSuccessor(last) || successor.TimeUnixNano > r.beforeUnixNano {
 		return nil
 	}
 	return revisions
@@ -128,6 +150,7 @@ func (v *view) listSuperseded(query *journalpb.Query, answer *journalpb.Answer) 
 	if reason != nil {
 		return reason
 	}
+	mayHaveLostBlocks, isLastVersionLost := v.mayHaveLostBlocks(), false
 	lookupLimit := v.state.lookupCount + maxSupersededLookups
 	var file *entry
 	for key, first := range decodeRecords[node](v.state.Scan(lower, upper)) {
@@ -140,8 +163,9 @@ func (v *view) listSuperseded(query *journalpb.Query, answer *journalpb.Answer) 
 		}
 		if file == nil || file.FileId != first.FileId {
 			file = v.findLastState(first.FileId)
+			isLastVersionLost = mayHaveLostBlocks && file.isWithin(selectedID) && v.hasLostBlock(file.node)
 		}
-		if file.isWithin(selectedID) && rules.findPurgeableRevisions(first) != nil {
+		if file.isWithin(selectedID) && !isLastVersionLost && rules.findPurgeableRevisions(first) != nil {
 			first.Name, first.ParentId, first.Blocks, first.ContentId = file.Name, file.ParentId, nil, nil
 			appendFileInfo(answer, &entry{node: first, parent: file.parent}, first.Op)
 		}
@@ -162,6 +186,7 @@ func (t *transaction) purgeSuperseded(purge *journalpb.PurgeSuperseded) *refusal
 	if reason != nil {
 		return reason
 	}
+	rules.acceptsHiddenSuccessor = t.shard.FormatVersion < 5
 	var purged []*journalpb.SupersededVersion
 	for _, version := range purge.Versions {
 		first := getRecord[node](t.state, newKey(prefixOldNode, t.namespace, version.FileId, version.Revision))

@@ -62,6 +62,8 @@ func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *n
 		answer.AuditRecords, answer.HasMore = listAuditRecords(state, query.Offset)
 	case journalpb.Query_PLAN_REPLAY:
 		answer.ReplayCommand, reason = planReplay(state, query)
+	case journalpb.Query_PLAN_PURGE:
+		reason = planPurge(state, query, answer)
 	case journalpb.Query_PREVIEW_COMMIT:
 		reason = previewCommit(state, query.Command, query.ArrivalUnixNano, answer)
 	default:

@@ -145,9 +145,9 @@ func (p *undeletionPlanner) planOperation(source *entry, destination *undeletion
 	case areDirectories(source, occupant):
 		isPackage := companions.IsPackageExtension(strings.ToLower(path.Ext(source.Name)))
 		destination.isOmitted = destination.isOmitted || isPackage && p.hasOtherMember(source, occupant)
-	case source.IsPurged, source.IsContentPurged, p.isMerge && p.hasReturned(source), occupant != nil && hasSameContent(source, occupant):
+	case source.IsPurged, p.isMerge && p.hasReturned(source), occupant != nil && hasSameContent(source, occupant):
 		destination.isOmitted = false
-	case occupant != nil, destination.isOmitted:
+	case occupant != nil, destination.isOmitted, source.IsContentPurged:
 		destination.isOmitted = true
 	default:
 		destination.operation = p.newOperation(source, destination)

@@ -147,7 +147,27 @@ func (c *Client) Purge(ctx context.Context, scope Scope, idempotencyKey, path st
 
 // PurgeByID is Purge for the file with fileID, wherever it is or was.
 func (c *Client) PurgeByID(ctx context.Context, scope Scope, idempotencyKey string, fileID api.FileID) (api.FileResult, error) {
-	return c.executePurge(ctx, newPurgeCommand(scope, idempotencyKey, "", fileID))
+	return c.PurgeAtRevision(ctx, scope, idempotencyKey, fileID, 0)
+}
+
+// PurgeAtRevision is PurgeByID that gives api.CodeInvalidState if lastRevision is neither 0 nor the last revision of an unpurged file.
+func (c *Client) PurgeAtRevision(ctx context.Context, scope Scope, idempotencyKey string, fileID api.FileID, lastRevision api.Seq) (api.FileResult, error) {
+	command := newPurgeCommand(scope, idempotencyKey, "", fileID)
+	command.GetPurge().ExpectedRevision = uint64(lastRevision)
+	return c.executePurge(ctx, command)
+}
+
+// PlanPurge returns the file that PurgeByID, or if fileID is 0 Purge, would purge, or the error of that method. It changes nothing.
+func (c *Client) PlanPurge(ctx context.Context, scope Scope, path string, fileID api.FileID) (api.PurgeTarget, error) {
+	if err := api.CheckClusterVersion(c.GetClusterVersion(), api.PurgeTargetClusterVersion, "the lookup of a purge's target"); err != nil {
+		return api.PurgeTarget{}, err
+	}
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_PLAN_PURGE, Command: newPurgeCommand(scope, "", path, fileID)})
+	if err != nil {
+		return api.PurgeTarget{}, err
+	}
+	file, err := decodeOnlyFile(answer)
+	return api.PurgeTarget{FileID: file.FileID, Revision: file.Revision, Path: file.Path}, err
 }
 
 // FindRecordedPurge returns the result of an earlier PurgeByID, or if fileID is 0 of a Purge, with these arguments. It changes nothing.

@@ -19,8 +19,8 @@ import (
 func (f *fixture) commitLargeEntry() []uint64 {
 	command := f.newCommit(movedNamespace)
 	commit := command.GetCommit()
-	for index := range 24 {
-		name := fmt.Sprint(f.fileCount, "-", index, strings.Repeat("x", 100))
+	for index := range 60 {
+		name := fmt.Sprint(f.fileCount, "-", index, strings.Repeat("x", 240))
 		commit.Operations = append(commit.Operations, &journalpb.Operation{Op: string(api.OpPut), Path: name, Blocks: block.New([]byte(name)).AppendPacked(nil)})
 	}
 	result, err := f.Execute(f.t.Context(), 0, command)
@@ -43,13 +43,16 @@ func (f *fixture) readMovedPairs(shardIndex int) map[string]string {
 func TestChildEqualsItsParentAlthoughDividedValuesChangeBetweenChunks(t *testing.T) {
 	for seed := range uint64(40) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
-		f.driver.Limits.KeyCount = 2 << random.IntN(6)
+		f.driver.Limits = journal.ChunkLimits{KeyCount: 8 << random.IntN(5), ByteCount: 8 << 10}
 		fileIDs := append(f.commitLargeEntry(), f.commitLargeEntry()...)
 		random.Shuffle(len(fileIDs), func(i, j int) { fileIDs[i], fileIDs[j] = fileIDs[j], fileIDs[i] })
-		fileIDs = fileIDs[:1+random.IntN(8)]
+		fileIDs = fileIDs[:2+random.IntN(8)]
+		laterPurgeCount := len(fileIDs) / 2 // These follow the scan.
 		f.runUntil(func(step *journalpb.SplitCommand) bool { return step.GetActivate() != nil }, func() {
 			end := f.steps[len(f.steps)-1].GetImportChunk().GetEnd()
-			if f.now = f.now.Add(journal.FreezeDuration); end.GetValueOffset() == 0 || len(fileIDs) == 0 || random.IntN(2) == 0 {
+			if f.now = f.now.Add(journal.FreezeDuration); end.GetValueOffset() == 0 || random.IntN(2) == 0 {
+				return
+			} else if len(fileIDs) == 0 || len(fileIDs) <= laterPurgeCount && !end.IsScanComplete {
 				return
 			}
 			purge := &journalpb.Command_Purge{Purge: &journalpb.Purge{FileId: fileIDs[0]}}
