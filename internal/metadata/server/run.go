@@ -69,7 +69,9 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	s.controlClient.OnChange(s.updatePlacements)
 	s.controlClient.Router().AddAddressSource(s.host.ListPeerAddresses)
 	s.controlClient.AddStatsSource(func(stats *control.NodeStats) { stats.Alarms = append(stats.Alarms, s.host.ListDuplicateAlarms()...) })
-	s.controlClient.AddStatsSource(func(stats *control.NodeStats) { stats.Alarms = append(stats.Alarms, s.shardService.ListDamageAlarms()...) })
+	s.controlClient.AddStatsSource(func(stats *control.NodeStats) {
+		stats.Alarms = append(stats.Alarms, s.shardService.ListDamageAlarms()...)
+	})
 	s.controlClient.AddStatsSource(s.reportSlowNodes)
 	s.controlClient.HandleRelayRequests()
 	s.controlClient.HandleCachedMapRequests(s.controlService.LocalMap)
