@@ -59,9 +59,9 @@ type ticket struct {
 	// startTime is when the ticket was queued, and then when it was admitted.
 	startTime  time.Time
 	isAdmitted bool
-	// isAlone is set if less than minLinkWindow was in flight at the admission.
-	isAlone  bool
-	admitted chan struct{}
+	// overlapCount is the queue's value before the admission.
+	overlapCount uint64
+	admitted     chan struct{}
 }
 
 func (t *ticket) addCharge(health *nodeHealth, byteCount int64) {
@@ -83,6 +83,8 @@ type creditQueue struct {
 	addedWindow, usedWindow int64
 	// baseLatency is the lowest latency since that of the last request that was alone. A smaller window cannot reduce it.
 	baseLatency time.Duration
+	// overlapCount counts the admissions with at least minLinkWindow in flight. A request was alone if none lies in its lifetime.
+	overlapCount uint64
 	// waiters is sorted by finishTag. lastTags has that of the latest ticket of each tenant that waits.
 	waiters     []*ticket
 	lastTags    map[uint64]int64
@@ -189,7 +191,10 @@ func (q *creditQueue) hasCreditLocked(waiter *ticket, isFirst bool, now time.Tim
 }
 
 func (q *creditQueue) admitLocked(admitted *ticket, now time.Time) {
-	admitted.startTime, admitted.isAdmitted, admitted.isAlone = now, true, q.usedWindow < minLinkWindow
+	admitted.startTime, admitted.isAdmitted, admitted.overlapCount = now, true, q.overlapCount
+	if q.usedWindow >= minLinkWindow {
+		q.overlapCount++
+	}
 	q.usedWindow += admitted.byteCount
 	for _, charged := range admitted.charges {
 		charged.health.credits[q.class].usedBytes += charged.byteCount
@@ -216,7 +221,7 @@ func (q *creditQueue) release(released *ticket, isSuccess bool) {
 	defer q.mutex.Unlock()
 	now := time.Now()
 	latency := now.Sub(released.startTime)
-	if isSuccess && (released.isAlone || latency < q.baseLatency) {
+	if isSuccess && (released.overlapCount == q.overlapCount || latency < q.baseLatency) {
 		q.baseLatency = latency
 	}
 	if latency > 2*q.baseLatency+maxLinkDelay {

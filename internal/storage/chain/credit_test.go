@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -120,7 +121,8 @@ func TestDiskGrantsUnusedCapacityAndAtLeastAnEqualShare(t *testing.T) {
 
 func TestLinkWindowFollowsQueueingAndNotSteadyLatency(t *testing.T) {
 	const size, senderCount = 1 << 20, 64
-	measureWindow := func(getLatency func(inFlightBytes int64) time.Duration) (window int64) {
+	// The samples cover the second minute of the load. Once the senders have stopped, the window follows the last bytes in flight.
+	sampleWindows := func(getLatency func(inFlightBytes int64) time.Duration) (windows []int64) {
 		synctest.Test(t, func(t *testing.T) {
 			var queue creditQueue
 			var senders sync.WaitGroup
@@ -137,15 +139,21 @@ func TestLinkWindowFollowsQueueingAndNotSteadyLatency(t *testing.T) {
 					}
 				})
 			}
+			for time.Sleep(time.Minute); time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
+				queue.mutex.Lock()
+				windows = append(windows, initialLinkWindow+queue.addedWindow)
+				queue.mutex.Unlock()
+			}
 			senders.Wait()
-			window = initialLinkWindow + queue.addedWindow
 		})
-		return window
+		return windows
 	}
-	require.GreaterOrEqual(t, measureWindow(func(int64) time.Duration { return 3 * time.Second }), int64(senderCount*size))
+	require.GreaterOrEqual(t, slices.Min(sampleWindows(func(int64) time.Duration { return 3 * time.Second })), int64(senderCount*size))
 	const bytesPerSecond = 10 << 20
 	onSlowLink := func(inFlightBytes int64) time.Duration {
 		return time.Duration(inFlightBytes) * time.Second / bytesPerSecond
 	}
-	require.InDelta(t, 1.5, onSlowLink(measureWindow(onSlowLink)).Seconds(), 1)
+	windows := sampleWindows(onSlowLink)
+	assert.InDelta(t, 1.5, onSlowLink(slices.Min(windows)).Seconds(), 1)
+	assert.InDelta(t, 1.5, onSlowLink(slices.Max(windows)).Seconds(), 1)
 }
