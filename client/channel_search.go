@@ -57,7 +57,9 @@ type upgradeAttempt struct {
 	// needsProof is set if a channel must answer a request before it is used.
 	needsProof bool
 	channel    *channel
-	err        error
+	// siteURLs has the gateways that share the site of the one that opened channel.
+	siteURLs []string
+	err      error
 }
 
 // connect returns the gateway in use and its channel, which is nil if the gateway lacks one.
@@ -256,6 +258,7 @@ func (s *channelSearch) adoptGateway(winner *upgradeAttempt) {
 	if winner.channel != nil {
 		winner.gateway.channel.Store(winner.channel)
 		s.client.channelRetry.reset()
+		s.client.orderGatewaysBySite(winner.gateway.baseURL, winner.siteURLs)
 	} else {
 		s.client.channelRetry.postpone()
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -106,6 +107,7 @@ func (a *upgradeAttempt) requestUpgrade(ctx context.Context, conn *http.ClientCo
 	}
 	// A proxy that terminates the WebSocket may omit the subprotocol and still pass the frames.
 	a.needsProof = a.needsProof || upgraded.Subprotocol() != devicewire.Protocol
+	a.siteURLs = strings.Fields(response.Header.Get(devicewire.HeaderSiteGateways))
 	a.channel = startChannel(a.gateway, upgraded, output, response.Header.Get(devicewire.HeaderYield) != "")
 	return false, nil
 }

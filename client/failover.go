@@ -39,15 +39,46 @@ func (c *Client) avoidGateway(failed *gateway, cause error) {
 		return
 	}
 	isResponding := api.GetCode(cause) != "" || active != nil
-	if c.gateway.Load() != failed || isResponding && !c.switchLimiter.Allow() {
+	if c.gateway.Load() != failed || isResponding && !c.allowSwitch(active) {
 		return
 	}
 	if active != nil {
-		active.isAvoided.Store(true)
 		c.joinSearch(active, false)
 	} else if c.gateway.CompareAndSwap(failed, c.newSuccessor(failed)) {
 		failed.retireChannel()
 	}
+}
+
+// allowSwitch spends one token for leaving active, however many of its requests and subscriptions fail. active may be nil.
+func (c *Client) allowSwitch(active *channel) bool {
+	if active == nil {
+		return c.switchLimiter.Allow()
+	}
+	c.searchMutex.Lock()
+	defer c.searchMutex.Unlock()
+	isAllowed := active.isAvoided.Load() && c.search != nil || c.switchLimiter.Allow()
+	if isAllowed {
+		active.isAvoided.Store(true)
+	}
+	return isAllowed
+}
+
+// orderGatewaysBySite makes the gateways of other sites follow current, because those of its own site tend to fail with it.
+func (c *Client) orderGatewaysBySite(current *url.URL, siteURLs []string) {
+	known := c.baseURLs.Load()
+	index := slices.Index(*known, current)
+	if index < 0 || len(siteURLs) == 0 {
+		return
+	}
+	remote, local := []*url.URL{current}, []*url.URL(nil)
+	for _, baseURL := range slices.Concat((*known)[index+1:], (*known)[:index]) {
+		if slices.Contains(siteURLs, baseURL.String()) {
+			local = append(local, baseURL)
+		} else {
+			remote = append(remote, baseURL)
+		}
+	}
+	c.baseURLs.CompareAndSwap(known, new(append(remote, local...)))
 }
 
 // newReplacement returns the gateway that request names, if the client knows it, and otherwise the successor. request may be nil.

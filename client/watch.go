@@ -82,11 +82,11 @@ type subscription struct {
 	// Watcher.mutex guards these. isStarted is set once Run has seen the subscription, and so the end of its predecessor.
 	isQueued, isStarted bool
 
-	cursor       api.Cursor
-	stream       *channelStream
-	remainder    []byte
-	failureCount int
-	retryTime    time.Time
+	cursor    api.Cursor
+	stream    *channelStream
+	remainder []byte
+	// retries is nil unless the subscription has failed on the current channel.
+	retries *retryGroup
 }
 
 // NewWatcher returns a watcher without namespaces.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
@@ -23,15 +22,17 @@ type channelWatch struct {
 	isReported bool
 	// isInterrupted is the value of channel.isInterrupted that the handler has seen.
 	isInterrupted bool
+	// retryGroups holds the failed subscriptions by the text of their problem.
+	retryGroups map[string]*retryGroup
 }
 
 // run returns nil when ctx ends or the client has left the channel.
 func (w *channelWatch) run(ctx context.Context) error {
-	w.isConfirmed = map[*subscription]bool{}
+	w.isConfirmed, w.retryGroups = map[*subscription]bool{}, map[string]*retryGroup{}
 	defer func() {
 		for current := range w.isConfirmed {
 			w.closeStream(current)
-			current.retryTime = time.Time{}
+			current.retries = nil
 		}
 	}()
 	for changed := w.takeAll(); ctx.Err() == nil; changed = w.takeChanged(changed) {
@@ -88,9 +89,10 @@ func (w *channelWatch) updateSubscription(current *subscription) error {
 		w.closeStream(current)
 		w.setConfirmed(current, true)
 		delete(w.isConfirmed, current)
+		w.leaveRetryGroup(current)
 	case current.stream != nil:
 		return w.readStream(current)
-	case !time.Now().Before(current.retryTime):
+	case current.isRetryDue():
 		call := newWatchRequest(current)
 		if w.handler.WillDownload && w.handler.OnAnnouncement != nil {
 			call.accept = devicewire.AcceptAnnouncements
@@ -115,6 +117,7 @@ func (w *channelWatch) readStream(current *subscription) error {
 		if !w.isConfirmed[current] {
 			current.adoptHistoryID(head.HistoryID)
 			w.setConfirmed(current, true)
+			w.leaveRetryGroup(current)
 			w.reportIfComplete()
 		}
 		if w.handler.OnAnnouncement != nil {
@@ -143,26 +146,18 @@ func (w *channelWatch) readStream(current *subscription) error {
 
 // handleProblem retries one subscription, or gives it up.
 func (w *channelWatch) handleProblem(current *subscription, head devicewire.ResponseHead, problem error) error {
-	if w.isConfirmed[current] {
-		current.failureCount = 0
-	}
 	w.closeStream(current)
 	// Only the refusal of a request is final. The end of a stream may rest on one gateway's cache.
 	if head.Status != http.StatusOK && !isRetryable(problem) {
 		return w.handleRefusal(current, problem)
 	}
-	delay := computeRetryDelay(current.failureCount, 0)
-	if current.failureCount++; api.GetCode(problem) == api.CodeOverloaded {
-		delay += parseRetryAfter(head.RetryAfter)
-	} else if isRetryable(problem) {
+	if isRetryable(problem) && api.GetCode(problem) != api.CodeOverloaded {
 		w.client.avoidGateway(w.channel.gateway, problem)
-		delay = computeRetryDelay(current.failureCount, outageRetryDelay)
 	}
 	if isRetryable(problem) {
 		w.isReported = false
 		w.reportConnection(problem)
 	}
-	current.retryTime = time.Now().Add(delay)
-	time.AfterFunc(delay, func() { w.enqueue(current) })
+	w.scheduleRetry(current, problem, parseRetryAfter(head.RetryAfter))
 	return nil
 }

@@ -88,6 +88,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Which timers the metadata path needs](metadata-timers.md)
 - [Gateways that shed to each other](shedding-cascade.md)
 - [Mass reconnection](reconnection.md)
+- [Admitting subscriptions, and leaving a site](admitting-subscriptions.md)
 - [Rotation of TLS session ticket keys](ticket-keys.md)
 - [An HTTP/2 stream could end without its `error` event](lost-error-event.md)
 - [One shard stopped every namespace of a watch over HTTP](watch-fallback-shard-outage.md)

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/devicewire"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/transport/latency"
 	"github.com/tessera-drive/tessera/internal/transport/latency/latencypb"
@@ -24,9 +26,11 @@ func (g *Gateway) updateChannels(isDraining bool) (isReady bool) {
 	now, peers, stallDelay := time.Now(), g.reach.peers.ListLatest(), g.channels.GetStallDelay()
 	g.reach.stallDelay.Store(int64(stallDelay))
 	lowestWriteDelay, highestWriteDelay := g.files.TakeWriteDelayRange()
+	unavailable := g.listUnavailableBackends(unavailableFeedAge)
+	lacksQuorum := g.partitions.detectMinoritySide(now, g.shards.GetRoutes().ListShards(), unavailable, g.reach.metadata.GetTable(), peers)
 	health := gatewayHealth{
 		stallDelay: stallDelay + g.reach.getLinkDelay(), writeDelay: lowestWriteDelay,
-		isDraining: isDraining, isCutOff: g.reach.isCutOff.Load(), lacksOnlyStorage: g.reach.lacksOnlyStorage(),
+		isDraining: isDraining, isCutOff: g.reach.isCutOff.Load() || lacksQuorum, lacksOnlyStorage: g.reach.lacksOnlyStorage() && !lacksQuorum,
 	}
 	isReady = !isDraining && !health.isCutOff
 	isInStorm := g.listener.IsInStorm()
@@ -42,7 +46,6 @@ func (g *Gateway) updateChannels(isDraining bool) (isReady bool) {
 		HasFailedRecently:   g.faults.isInBackoff(now),
 		UnavailableBackends: g.listUnavailableBackends(reportedFeedAge),
 	})
-	unavailable := g.listUnavailableBackends(unavailableFeedAge)
 	if isOutageShared(unavailable, peers) {
 		g.sharedOutageTime = now
 	}
@@ -76,4 +79,15 @@ func (g *Gateway) moveDevices(now time.Time, health gatewayHealth, peers latency
 func (g *Gateway) withdrawFromPeers() {
 	g.reach.state.Store(new(latencypb.GatewayState))
 	g.channels.IsOutageShared.Store(false)
+}
+
+// joinSiteGatewayURLs returns the value of devicewire.HeaderSiteGateways, which is empty in a cluster without sites.
+func joinSiteGatewayURLs(current *clustermap.Map, site string) string {
+	var urls []string
+	for _, member := range current.ListNodes(clustermap.RoleGateway) {
+		if site != "" && member.Site == site {
+			urls = append(urls, member.URL)
+		}
+	}
+	return strings.Join(urls, " ")
 }

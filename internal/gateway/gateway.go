@@ -54,9 +54,10 @@ type Gateway struct {
 
 	admission *admission.Controller
 	buffers   *admission.Budget
-	// These are when the gateway last had no room for more devices, and shared an outage. They, faults and balancer belong to updateChannels.
+	// These are when the gateway last had no room for more devices, and shared an outage. They, faults, partitions and balancer belong to updateChannels.
 	busyTime, sharedOutageTime time.Time
 	faults                     faultDetector
+	partitions                 partitionDetector
 	balancer                   channelBalancer
 }
 
@@ -129,7 +130,8 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	g.handler = httpapi.NewHandler(httpapi.Config{
 		Runtime: runtime, Metrics: registerer, Control: g.control, Shards: servedShards, Files: g.files, Hub: g.hub, Revocations: g.revocations,
 		Admission: g.admission, Buffers: g.buffers, CheckStorage: g.reach.checkStorage, IsIsolated: g.isIsolated, IsInStorm: g.listener.IsInStorm,
-		Announcements: g.announcements,
+		IsIsolatedFromAllShards: g.isIsolatedFromAllShards,
+		Announcements:           g.announcements,
 	})
 	g.channels = g.handler.Channels()
 	g.registerMetrics(registerer)

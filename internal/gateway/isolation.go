@@ -38,6 +38,15 @@ func (g *Gateway) isIsolated(shardIndex int) bool {
 	return isUnanswered || g.hub.GetFeedAge(shardIndex) >= httpapi.IsolationTimeout
 }
 
+// isIsolatedFromAllShards asks about every shard, because the first question about a shard starts its probe.
+func (g *Gateway) isIsolatedFromAllShards() bool {
+	isIsolated := true
+	for _, shardIndex := range g.shards.GetRoutes().ListShards() {
+		isIsolated = g.isIsolated(shardIndex) && isIsolated
+	}
+	return isIsolated
+}
+
 func (p *shardProbe) run(ctx context.Context, shards *shard.Client, shardIndex int) error {
 	for {
 		select {

@@ -131,13 +131,7 @@ func (m *reachMonitor) getBackendLatency() time.Duration {
 
 // reachesWriteSet reports whether enough of the sampled storage nodes answer to store a block.
 func (m *reachMonitor) reachesWriteSet() bool {
-	answeringCount := 0
-	for _, sampled := range m.storage.GetTable() {
-		if sampled.RoundTrip < cutOffLatency {
-			answeringCount++
-		}
-	}
-	return answeringCount >= writeSetSize
+	return countResponding(m.storage.GetTable()) >= writeSetSize
 }
 
 func (m *reachMonitor) lacksOnlyStorage() bool {

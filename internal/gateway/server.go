@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
 )
 
@@ -53,7 +54,9 @@ func (g *Gateway) serveDevices(ctx context.Context, waitForBackends func(context
 func (g *Gateway) reportReadiness(ctx context.Context) {
 	defer g.runtime.SetReady(false)
 	defer g.withdrawFromPeers()
+	getSiteGateways := cacheByMap(g.control, func(current *clustermap.Map) *string { return new(joinSiteGatewayURLs(current, g.runtime.Site)) })
 	for ctx.Err() == nil {
+		g.channels.SiteGateways.Store(getSiteGateways())
 		clusterMap := g.control.Map()
 		self, isRegistered := clusterMap.Nodes[g.runtime.NodeID]
 		g.runtime.SetReady(g.updateChannels(!isRegistered || self.IsDraining))

@@ -25,6 +25,8 @@ const (
 
 	// HeaderYield in the response to the upgrade says that requests need a KindRetry, because many devices are still connecting.
 	HeaderYield = "Tessera-Yield"
+	// HeaderSiteGateways in that response has the URLs of the gateways in the same site, separated by spaces.
+	HeaderSiteGateways = "Tessera-Site-Gateways"
 	// MaxYield is the age until which the requests of a channel yield to those devices.
 	MaxYield = 4 * time.Second
 

@@ -124,7 +124,7 @@ func (c *connection) receiveBodyLocked(stream *Stream, data []byte) {
 	}
 	if stream.missingByteCount -= len(data); stream.missingByteCount == 0 {
 		c.receivingCount--
-		c.server.startRequest(stream)
+		c.server.admitRequest(stream)
 	}
 }
 

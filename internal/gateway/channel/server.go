@@ -27,6 +27,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/devicewire"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 	"github.com/tessera-drive/tessera/internal/gateway/offices"
 	"github.com/tessera-drive/tessera/internal/transport/latency"
@@ -62,6 +63,8 @@ type Server struct {
 	LossVersion atomic.Uint64
 	// IsOutageShared does too. It tells the device that another gateway would fail in the same way.
 	IsOutageShared atomic.Bool
+	// SiteGateways is the value of devicewire.HeaderSiteGateways, or nil.
+	SiteGateways atomic.Pointer[string]
 	// GoAwayCount counts the requests to devices to move to another gateway.
 	GoAwayCount atomic.Int64
 	// DeferralCount counts the calls of Stream.Defer.
@@ -74,6 +77,7 @@ type Server struct {
 	// requests hands a request to an idle worker, whose stack has already grown.
 	requests chan *Stream
 	stopped  chan struct{}
+	watches  watchQueue
 
 	pushSlots *semaphore.Weighted
 	stalls    stallDetector
@@ -98,6 +102,7 @@ func NewServer(handler http.Handler, config Config) *Server {
 		pushSlots: semaphore.NewWeighted(maxConcurrentPushes), diversionLimiter: rate.NewLimiter(drainRate, drainRate/10),
 	}
 	server.SetDiversion(nil)
+	server.watches.freeSlotCount = fanout.GetMaxOpeningSubscriptions()
 	for range max(1, runtime.GOMAXPROCS(0)/4) {
 		server.groups = append(server.groups, &heartbeatGroup{connections: map[*connection]struct{}{}})
 	}
@@ -198,6 +203,9 @@ func (s *Server) Accept(writer http.ResponseWriter, request *http.Request, user 
 	}
 	if accepted.isYielding() {
 		writer.Header().Set(devicewire.HeaderYield, "1")
+	}
+	if siteURLs := s.SiteGateways.Load(); siteURLs != nil && *siteURLs != "" {
+		writer.Header().Set(devicewire.HeaderSiteGateways, *siteURLs)
 	}
 	conn, err := websocket.Accept(hijacker{writer, request, accepted}, request, &websocket.AcceptOptions{Subprotocols: []string{devicewire.Protocol}})
 	if err != nil {

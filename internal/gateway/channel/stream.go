@@ -32,6 +32,7 @@ type Stream struct {
 	// Owned by the handler once the body is complete.
 	body                    []byte // pooled
 	isReserved, isRefused   bool
+	holdsWatchSlot          bool
 	header                  http.Header
 	status                  int
 	hasSentHead, hasSentEnd bool
@@ -73,6 +74,9 @@ func (s *Stream) serveRequest() {
 	defer s.finishRequest()
 	// A handler aborts a response with a panic, as under net/http. It logs any other panic itself.
 	defer func() { _ = recover() }()
+	if s.holdsWatchSlot && s.ctx.Err() != nil { // The device has left while the request was queued.
+		return
+	}
 	if s.isRefused {
 		s.Header().Set("Retry-After", "1")
 		s.WriteHeader(errBuffersFull.Status)
@@ -89,6 +93,7 @@ func (s *Stream) serveRequest() {
 
 // finishRequest releases what the request holds, and resets a response that is incomplete.
 func (s *Stream) finishRequest() {
+	s.releaseWatchSlot()
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -217,6 +222,7 @@ func (s *Stream) sendOutput(isFinal bool, onLastFrame func()) error {
 // sendMessage returns once head and data are sent. If onLastFrame is set, it is called
 // under the mutex, and the credit of the request returns in the same write.
 func (s *Stream) sendMessage(head, data []byte, isFinal bool, onLastFrame func()) error {
+	s.releaseWatchSlot() // A device that does not read must not hold it.
 	c := s.connection
 	c.mutex.Lock()
 	if !s.isOpenLocked() {

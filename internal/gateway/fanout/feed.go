@@ -98,21 +98,24 @@ func (h *Hub) GetFeedAge(shardIndex int) time.Duration {
 	return time.Since(*h.getFeed(shardIndex).confirmationTime.Load())
 }
 
-// isStale allows FeedTimeout for an election. If all of several feeds are unconfirmed, the gateway is probably
-// isolated instead, and half that timeout leaves its devices time to reconnect within P7.
-func (f *feed) isStale(now time.Time) bool {
+// checkConfirmation returns the problem that ends the feed's streams, or nil. It allows FeedTimeout for an election. If all of several
+// feeds are unconfirmed, the gateway is probably isolated instead, and half that timeout leaves its devices time to reconnect within P7.
+// A device retries one subscription for each distinct problem, so the problem names the shard if others are available.
+func (f *feed) checkConfirmation(now time.Time) *api.Problem {
 	timeout := f.hub.config.FeedTimeout
 	isRecent := func(other *feed) bool { return now.Sub(*other.confirmationTime.Load()) <= timeout/2 }
 	if isRecent(f) {
-		return false
+		return nil
 	}
-	feeds := f.hub.getFeeds()
-	for _, other := range feeds {
-		if isRecent(other) || len(feeds) == 1 {
-			return now.Sub(*f.confirmationTime.Load()) > timeout
-		}
+	feeds := slices.Collect(maps.Values(f.hub.getFeeds()))
+	hasRecentFeed := slices.ContainsFunc(feeds, isRecent)
+	if (hasRecentFeed || len(feeds) == 1) && now.Sub(*f.confirmationTime.Load()) <= timeout {
+		return nil
 	}
-	return true
+	if hasRecentFeed {
+		return newStaleShardProblem(f.shardIndex)
+	}
+	return errStaleFeed
 }
 
 func (f *feed) findTopic(namespace api.NamespaceID) *topic {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
@@ -85,6 +86,8 @@ type Hub struct {
 	pages      *pageCache
 	pageReads  sync.WaitGroup
 	holds      entryHolds
+	// openingSlots has a slot for each goroutine that verifies a subscription.
+	openingSlots *semaphore.Weighted
 	// popularTopics has a key for each *topic with at least minLimitedSubscribers.
 	popularTopics sync.Map
 	loads         map[*topic]*topicLoad // owned by Run
@@ -95,9 +98,12 @@ type Hub struct {
 	deliveryCount, writeCount, pageReadCount atomic.Int64
 }
 
+// GetMaxOpeningSubscriptions returns how many subscriptions a gateway opens at once.
+func GetMaxOpeningSubscriptions() int { return maxHeadReads * runtime.GOMAXPROCS(0) }
+
 // NewHub returns a hub that delivers while Run runs and until ctx ends.
 func NewHub(ctx context.Context, config Config) *Hub {
-	hub := &Hub{config: config, ctx: ctx, startTime: time.Now()}
+	hub := &Hub{config: config, ctx: ctx, startTime: time.Now(), openingSlots: semaphore.NewWeighted(int64(GetMaxOpeningSubscriptions()))}
 	hub.pages = newPageCache(hub)
 	hub.holds.countByKey, hub.holds.bytesByUser = map[holdKey]int{}, map[string]int{}
 	hub.feeds.Store(&map[int]*feed{})
@@ -159,8 +165,8 @@ func (h *Hub) Run() {
 			}
 		case <-feedCheck:
 			for _, feed := range h.getFeeds() {
-				if feed.isStale(time.Now()) {
-					feed.visitSubscribers(func(stream *Stream) { stream.Close(errStaleFeed) })
+				if problem := feed.checkConfirmation(time.Now()); problem != nil {
+					feed.visitSubscribers(func(stream *Stream) { stream.Close(problem) })
 				}
 			}
 		}
@@ -170,6 +176,11 @@ func (h *Hub) Run() {
 // Open subscribes a stream to the cursors' namespaces, which must be distinct.
 // The caller must call Start or Discard on the result.
 func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cursors []api.Cursor) (*Stream, error) {
+	slotCount := int64(min(len(cursors), maxHeadReads))
+	if err := h.openingSlots.Acquire(ctx, slotCount); err != nil {
+		return nil, err
+	}
+	defer h.openingSlots.Release(slotCount)
 	for {
 		// The read that has found the other shard has also corrected Journal.GetShard.
 		if stream, err := h.tryOpen(ctx, identity, encoding, cursors); !errors.Is(err, errNamespaceMoved) || ctx.Err() != nil {
@@ -179,6 +190,11 @@ func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cu
 }
 
 func (h *Hub) tryOpen(ctx context.Context, identity Identity, encoding Encoding, cursors []api.Cursor) (*Stream, error) {
+	for _, cursor := range cursors {
+		if problem := h.getFeed(h.config.Journal.GetShard(cursor.Namespace)).checkConfirmation(time.Now()); problem != nil {
+			return nil, problem
+		}
+	}
 	stream := &Stream{
 		hub:           h,
 		worker:        h.workers[h.openCount.Add(1)%uint64(len(h.workers))],
@@ -212,9 +228,6 @@ func (h *Hub) tryOpen(ctx context.Context, identity Identity, encoding Encoding,
 func (h *Hub) verifySubscription(ctx context.Context, stream *Stream, index int) error {
 	user, subscription := stream.identity.User, stream.subscriptions[index]
 	topic := subscription.topic
-	if topic.feed.isStale(time.Now()) {
-		return errStaleFeed
-	}
 	// An earlier head could precede entries that the feed has filtered out.
 	select {
 	case <-topic.selected:

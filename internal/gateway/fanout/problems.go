@@ -18,6 +18,10 @@ var errStaleFeed = api.NewProblem(api.CodeUnavailable, "this gateway cannot reac
 
 var errTooManyHeldBytes = api.NewProblem(api.CodeUnavailable, "other streams of this user are still receiving too many large entries; reconnect")
 
+func newStaleShardProblem(shardIndex int) *api.Problem {
+	return api.NewProblem(api.CodeUnavailable, "this gateway cannot reach a quorum of shard %d, which has a watched namespace; reconnect to another gateway", shardIndex)
+}
+
 func newAccessRemovedProblem(namespace api.NamespaceID) *api.Problem {
 	return api.NewProblem(api.CodeNamespaceNotFound, "the user is no longer a member of namespace %s", namespace)
 }

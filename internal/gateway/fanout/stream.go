@@ -145,8 +145,8 @@ func (s *Stream) flush(now time.Time) {
 
 func (s *Stream) closeIfFeedIsStale(now time.Time) {
 	for _, subscription := range s.subscriptions {
-		if subscription.topic.feed.isStale(now) {
-			s.Close(errStaleFeed)
+		if problem := subscription.topic.feed.checkConfirmation(now); problem != nil {
+			s.Close(problem)
 		}
 	}
 }

@@ -52,6 +52,8 @@ func (c *call) updateAccounts(ctx context.Context) error {
 			return api.NewProblem(api.CodeUnavailable, "this request needs a quorum of the control group to verify its token: %v", err)
 		}
 	default:
+		c.watchdog.needsAnyShard.Store(true)
+		defer c.watchdog.needsAnyShard.Store(false)
 		return h.verifyCachedAccounts(ctx)
 	}
 	return h.checkAccountAge()

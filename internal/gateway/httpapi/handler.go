@@ -43,6 +43,8 @@ type Config struct {
 	IsInStorm func() bool
 	// IsIsolated reports whether a shard is unreachable in either direction.
 	IsIsolated func(shardIndex int) bool
+	// IsIsolatedFromAllShards reports whether IsIsolated holds for every shard.
+	IsIsolatedFromAllShards func() bool
 }
 
 // Handler holds what the endpoints share.
@@ -62,8 +64,9 @@ type Handler struct {
 	thumbnails    *thumbnail.Service
 	linkPasswords *accounts.LinkPasswords
 
-	checkStorage func() error
-	isIsolated   func(shardIndex int) bool
+	checkStorage            func() error
+	isIsolated              func(shardIndex int) bool
+	isIsolatedFromAllShards func() bool
 
 	revocations *revocations.Log
 	maintenance *maintenance
@@ -83,7 +86,7 @@ func NewHandler(config Config) *Handler {
 	h := &Handler{
 		runtime: config.Runtime, control: config.Control, admin: admin.NewClient(config.Runtime, config.Control), accounts: config.Control.Accounts,
 		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics), thumbnails: thumbnail.NewService(),
-		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
+		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, isIsolatedFromAllShards: config.IsIsolatedFromAllShards, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
 		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(), linkPasswords: accounts.NewLinkPasswords(),
 		measurementSlots: make(chan struct{}, maxConcurrentMeasurements),

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 )
 
@@ -41,6 +42,8 @@ type watchdog struct {
 	progressOffset atomic.Int64
 	// shard is 1 plus the index of the shard on which the request depends, or 0.
 	shard atomic.Int32
+	// needsAnyShard is set while the request waits for the account lease, which any shard with a quorum can renew.
+	needsAnyShard atomic.Bool
 	// suspensionCount is the number of steps in progress that have their own timeout.
 	suspensionCount atomic.Int32
 	// usesStorage is set before start.
@@ -130,6 +133,9 @@ func (w *watchdog) checkProgress(h *Handler, call *call, cancel context.CancelCa
 	}
 	if shard >= 0 && idleTime >= WatchdogInterval/2 && h.isIsolated(shard) {
 		cancel(errIsolated)
+	}
+	if w.needsAnyShard.Load() && idleTime >= WatchdogInterval/2 && h.isIsolatedFromAllShards() {
+		cancel(accounts.ErrAccountLeaseExpired)
 	}
 	if err := h.checkStorage(); err != nil && w.usesStorage {
 		cancel(err)
