@@ -159,24 +159,24 @@ func (c *Client) isSuperseded(list *holderList) bool {
 func isStaleError(err error) bool { return rpc.GetCode(err) == rpc.FailedPrecondition }
 
 // runWithRetries repeats attempt until it succeeds, fails with ErrNotFound or in a full cluster, or
-// RequestTimeout (for errIsolated, isolationTimeout) has passed. attempt must return by deadline.
-func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterView, deadline time.Time) error) error {
-	startTime := time.Now()
-	deadline := startTime.Add(RequestTimeout.Get(c.settings))
+// RequestTimeout (for errIsolated, isolationTimeout) has passed. attempt must return by deadline, which only admission.acquire extends.
+func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterView, deadline *time.Time) error) error {
+	timeout := RequestTimeout.Get(c.settings)
+	deadline := time.Now().Add(timeout)
 	backoff := retry.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
 	for retryDelay := time.Duration(0); ; retryDelay = backoff.GetNextDelay(retryDelay) {
 		view := c.getView()
 		var err error = errStaleMap
 		if len(view.Table) > 0 {
-			err = attempt(view, deadline)
+			err = attempt(view, &deadline)
 		}
-		if err == nil || errors.Is(err, ErrFull) && !c.hasWritableDomains() || errors.Is(err, ErrNotFound) || errors.Is(err, errUnreadable) {
+		if err == nil || errors.Is(err, ErrFull) && !c.hasWritableDomains() || errors.Is(err, ErrNotFound) || errors.Is(err, errUnreadable) || errors.Is(err, errNoCredit) {
 			return err
 		}
 		if isStaleError(err) && c.cluster.Map() == view.Map {
 			_ = c.refreshMap(ctx, deadline) // After a failure the next attempt is refused in the same way.
 		}
-		isIsolated := errors.Is(err, errIsolated) && time.Since(startTime) >= isolationTimeout
+		isIsolated := errors.Is(err, errIsolated) && timeout-time.Until(deadline) >= isolationTimeout
 		if ctx.Err() != nil || isIsolated || time.Until(deadline) <= retryDelay {
 			if rpc.GetCode(err) == rpc.Overloaded {
 				return fmt.Errorf("%w: %w", ErrOverloaded, err)

@@ -54,6 +54,8 @@ type ticket struct {
 	charges   []charge
 
 	tenant uint64
+	// isRetry puts the ticket first in the queue, because its request has already had its turn.
+	isRetry bool
 	// finishTag orders the queue: it is the virtual time at which a fair share would have sent the ticket's bytes.
 	finishTag int64
 	// startTime is when the ticket was queued, and then when it was admitted.
@@ -98,7 +100,7 @@ type creditQueue struct {
 // acquire waits for the credit of requested, which the caller then releases. It fails once no request has succeeded for timeout.
 func (q *creditQueue) acquire(ctx context.Context, requested *ticket, timeout time.Duration) error {
 	if err := ctx.Err(); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return fmt.Errorf("%w: %w", errNoCredit, err)
 	}
 	if q.enqueue(ctx, requested) {
 		return nil
@@ -119,7 +121,7 @@ func (q *creditQueue) acquire(ctx context.Context, requested *ticket, timeout ti
 			cause = errTimeout
 		}
 		if q.tryCancel(requested) {
-			return fmt.Errorf("%w: waiting for credit for %d bytes: %w", ErrUnavailable, requested.byteCount, cause)
+			return fmt.Errorf("%w for %d bytes: %w", errNoCredit, requested.byteCount, cause)
 		}
 		return nil
 	}
@@ -137,8 +139,11 @@ func (q *creditQueue) enqueue(ctx context.Context, added *ticket) (isAdmitted bo
 		q.lastTags = map[uint64]int64{}
 	}
 	added.tenant, _ = ctx.Value(tenantKey{}).(uint64)
-	added.finishTag = max(q.virtualTime, q.lastTags[added.tenant]) + added.byteCount
-	added.startTime, added.admitted, q.lastTags[added.tenant] = now, make(chan struct{}), added.finishTag
+	added.startTime, added.admitted, added.finishTag = now, make(chan struct{}), q.virtualTime
+	if !added.isRetry {
+		added.finishTag = max(q.virtualTime, q.lastTags[added.tenant]) + added.byteCount
+		q.lastTags[added.tenant] = added.finishTag
+	}
 	index, _ := slices.BinarySearchFunc(q.waiters, added.finishTag+1, func(waiter *ticket, tag int64) int { return cmp.Compare(waiter.finishTag, tag) })
 	q.waiters = slices.Insert(q.waiters, index, added)
 	q.admitWaitersLocked(now)
@@ -216,6 +221,7 @@ func (q *creditQueue) admitWaitersLocked(now time.Time) {
 }
 
 // release returns the credit of an admitted ticket. A window that is in use doubles in each round trip.
+// A failure does not change the window, because its latency may be that of a node and not of the link.
 func (q *creditQueue) release(released *ticket, isSuccess bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -224,7 +230,7 @@ func (q *creditQueue) release(released *ticket, isSuccess bool) {
 	if isSuccess && (released.overlapCount == q.overlapCount || latency < q.baseLatency) {
 		q.baseLatency = latency
 	}
-	if latency > 2*q.baseLatency+maxLinkDelay {
+	if isSuccess && latency > 2*q.baseLatency+maxLinkDelay {
 		q.addedWindow = max(min(q.addedWindow, q.usedWindow-initialLinkWindow)-released.byteCount/2, minLinkWindow-initialLinkWindow)
 	} else if isSuccess && 2*q.usedWindow >= initialLinkWindow+q.addedWindow {
 		q.addedWindow = min(q.addedWindow+released.byteCount, maxLinkWindow-initialLinkWindow)

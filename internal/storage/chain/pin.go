@@ -50,9 +50,9 @@ type PinResult struct {
 func (c *Client) Pin(ctx context.Context, refs []block.Ref, mode PinMode) (PinResult, error) {
 	return pinInWindows(refs, mode, func(window []block.Ref, result *PinResult) error {
 		var underReplicated []pendingPin
-		err := c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) error {
+		err := c.runWithRetries(ctx, func(view *clusterView, deadline *time.Time) error {
 			attempt := newPinAttempt(view, window, mode, view.locateHolders)
-			err := attempt.run(ctx, deadline)
+			err := attempt.run(ctx, *deadline)
 			var answered []pendingPin
 			answered, window = attempt.collectResults(result)
 			underReplicated = append(underReplicated, answered...)

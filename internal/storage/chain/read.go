@@ -36,21 +36,23 @@ func (c *Client) readBlock(ctx context.Context, request readRequest, shouldAskDo
 	if err := ref.Validate(); err != nil {
 		return nil, err
 	}
-	queue, credit := &c.readCredits[request.classify(ctx)], &ticket{byteCount: int64(request.getSize())}
-	if err := queue.acquire(ctx, credit, RequestTimeout.Get(c.settings)); err != nil {
-		return nil, err
-	}
-	defer func() { queue.release(credit, err == nil) }()
-	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) (err error) {
-		data, err = c.readFromHolders(ctx, request, view.locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
-		if !errors.Is(err, ErrNotFound) && !errors.Is(err, errUnreadable) {
+	credit := admission{queue: &c.readCredits[request.classify(ctx)], timeout: RequestTimeout.Get(c.settings)}
+	runPass := func(deadline *time.Time) (err error) {
+		if err := credit.acquire(ctx, &ticket{byteCount: int64(request.getSize())}, deadline); err != nil {
 			return err
 		}
-		if err := c.refreshMap(ctx, deadline); err != nil {
-			return err
-		}
-		data, err = c.readFromHolders(ctx, request, c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
+		data, err = c.readFromHolders(ctx, request, c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), &credit, *deadline)
+		credit.release(err == nil)
 		return err
+	}
+	err = c.runWithRetries(ctx, func(_ *clusterView, deadline *time.Time) error {
+		if err := runPass(deadline); !errors.Is(err, ErrNotFound) && !errors.Is(err, errUnreadable) {
+			return err
+		}
+		if err := c.refreshMap(ctx, *deadline); err != nil {
+			return err
+		}
+		return runPass(deadline)
 	})
 	return data, err
 }
@@ -92,7 +94,8 @@ type readReply struct {
 }
 
 // readFromHolders asks the next holder after each failure and, within the limit of c.readHedges, each hedge delay.
-func (c *Client) readFromHolders(ctx context.Context, request readRequest, holders []holder, deadline time.Time) ([]byte, error) {
+// It releases credit once it expects no bytes: the holders that have not answered are all down, or all overdue.
+func (c *Client) readFromHolders(ctx context.Context, request readRequest, holders []holder, credit *admission, deadline time.Time) ([]byte, error) {
 	ref, size, encoded := request.ref, request.getSize(), request.encode()
 	class := request.classify(ctx)
 	traffic, pool := c.selectReadLane(class, size)
@@ -103,7 +106,16 @@ func (c *Client) readFromHolders(ctx context.Context, request readRequest, holde
 	var failure error
 	absence := ErrNotFound
 	firstStartTime, nextReservedBytes, shouldAskNext := time.Now(), 0, true
+	unansweredUpCount := 0
+	for _, candidate := range holders {
+		if candidate.IsUp() {
+			unansweredUpCount++
+		}
+	}
 	for unansweredCount := len(holders); unansweredCount > 0; {
+		if unansweredUpCount == 0 {
+			credit.release(false)
+		}
 		if len(holders) > 0 && shouldAskNext {
 			source, startTime, reservedBytes := holders[0], time.Now(), nextReservedBytes
 			holders = holders[1:]
@@ -123,6 +135,9 @@ func (c *Client) readFromHolders(ctx context.Context, request readRequest, holde
 				traffic.latency.observe(reply.latency)
 				return reply.data, nil
 			}
+			if reply.source.IsUp() {
+				unansweredUpCount--
+			}
 			if reply.err != nil && rpc.GetCode(reply.err) != rpc.NotFound {
 				reply.source.health.avoidFor(failureBackoff)
 				failure = reply.err
@@ -136,6 +151,9 @@ func (c *Client) readFromHolders(ctx context.Context, request readRequest, holde
 			}
 			if len(holders) == 0 && !c.getView().isOnlyGateway && isReaderIsolated(allHolders) {
 				return nil, errIsolated
+			}
+			if len(holders) == 0 && isOverdue {
+				credit.release(false)
 			}
 			if len(holders) > 0 {
 				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(size, isOverdue, &c.readCredits[class]); shouldAskNext {

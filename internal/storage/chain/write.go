@@ -81,30 +81,29 @@ func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch ui
 }
 
 func (c *Client) writeGroup(ctx context.Context, traffic *lane, writes []blockWrite) (epoch uint64, err error) {
-	credit := newWriteTicket(c.getView(), traffic.credit.class, writes)
-	if err := traffic.credit.acquire(ctx, credit, RequestTimeout.Get(c.settings)); err != nil {
-		return 0, err
-	}
-	defer func() { traffic.credit.release(credit, err == nil) }()
+	credit := admission{queue: &traffic.credit, timeout: RequestTimeout.Get(c.settings)}
 	epoch = NoEpoch
-	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) error {
-		attempt := startWriteAttempt(view, traffic, writes, c.getHedgeDelay(traffic)+estimateDiskTime(credit.byteCount))
-		err := attempt.wait(ctx, deadline)
+	err = c.runWithRetries(ctx, func(view *clusterView, deadline *time.Time) error {
+		requested := newWriteTicket(view, traffic.credit.class, writes)
+		if err := credit.acquire(ctx, requested, deadline); err != nil {
+			return err
+		}
+		attempt := startWriteAttempt(c.getView(), traffic, writes, c.getHedgeDelay(traffic)+estimateDiskTime(requested.byteCount))
+		err := attempt.wait(ctx, *deadline)
+		credit.release(err == nil)
 		epoch, writes = min(epoch, attempt.epoch), attempt.listUnwritten()
 		return err
 	})
 	return epoch, err
 }
 
-// newWriteTicket charges the nodes that would now receive each block. Hedges and retries are not charged.
+// newWriteTicket charges the nodes that would now receive each block. Hedges are not charged.
 func newWriteTicket(view *clusterView, class workclass.Class, writes []blockWrite) *ticket {
 	created := &ticket{charges: make([]charge, 0, placement.MemberCount)}
 	for index := range writes {
 		write := &writes[index]
 		byteCount := int64(len(write.block.Data)) + blockOverhead
-		if created.byteCount += byteCount; len(view.Table) == 0 {
-			continue
-		}
+		created.byteCount += byteCount
 		list := view.locateHolders(write.block.Hash)
 		for holderIndex := range (list.selectWriteQuorum(class) &^ write.confirmed).iterateIndexes() {
 			created.addCharge(list.holders[holderIndex].health, byteCount)
