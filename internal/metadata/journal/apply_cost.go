@@ -14,6 +14,9 @@ const (
 	// minTrackedApplyCost keeps ordinary commands out of batchBudget.costByNamespace.
 	minTrackedApplyCost = 256
 
+	// bytesPerLookup applies to each stored value that is read, in commands from format version 5 on.
+	bytesPerLookup = 2 << 10
+
 	lookupsPerScan       = 4
 	lookupsPerLockCheck  = 8
 	changeBytesPerLookup = 16
@@ -48,10 +51,14 @@ func (b *batchBudget) addCost(namespace uint64, cost int) {
 
 // countLookups excludes lockIndexCost, which a smaller commit would not reduce.
 func (t *transaction) countLookups() int {
-	if t.committedState == nil {
-		return t.buffer.lookupCount
+	lookupCount, sizeCost := t.buffer.lookupCount, t.buffer.sizeCost
+	if t.committedState != nil {
+		lookupCount, sizeCost = lookupCount+t.committedState.lookupCount, sizeCost+t.committedState.sizeCost
 	}
-	return t.buffer.lookupCount + t.committedState.lookupCount
+	if t.shard.FormatVersion < 5 {
+		return lookupCount
+	}
+	return lookupCount + sizeCost
 }
 
 func (t *transaction) getApplyCost() int {

@@ -66,7 +66,9 @@ func TestDamagedJournalEntryFailsOnlyItsRequests(t *testing.T) {
 	f.replaceValue(newKey(prefixEntry, 1, 1), func(value []byte) []byte { return slices.Delete(value, len(value)/2, len(value)/2+35) })
 
 	require.Equal(t, api.CodeInternal, f.getQueryCode(&journalpb.Query{Type: journalpb.Query_READ_JOURNAL}))
-	require.Equal(t, api.CodeInternal, f.getQueryCode(&journalpb.Query{Type: journalpb.Query_FIND_SEQ}))
+	found := AnswerQuery(f.state, &journalpb.Query{Type: journalpb.Query_FIND_SEQ, Namespace: 1, User: "ana", TimeUnixNano: 1})
+	require.Nil(t, found.Refusal, "the time of the entry precedes the damage")
+	require.EqualValues(t, 1, found.Seq)
 	f.purgeAndErase(t, fileIDs[0])
 	require.Empty(t, f.getQueryCode(&journalpb.Query{Type: journalpb.Query_READ_JOURNAL, Seq: 1}))
 	require.Empty(t, f.getQueryCode(&journalpb.Query{Type: journalpb.Query_OPEN_FILE, FileId: fileIDs[1]}))

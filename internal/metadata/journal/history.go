@@ -16,8 +16,14 @@ import (
 type seqRange struct{ start, end uint64 }
 
 // findLastOccupant returns the entry that is, or last was, at path, as of the last seq at which it was there.
-func (v *view) findLastOccupant(path string) (last *entry) {
-	search := occupantSearch{view: v, remainingFormerLinks: math.MaxInt, yield: func(occupant *entry) bool {
+func (v *view) findLastOccupant(path string) *entry { return v.findRecentOccupant(path, 0) }
+
+// maxRecentOccupantCost bounds the search of a point query, which all namespaces of a shard wait for.
+const maxRecentOccupantCost = 1024
+
+// findRecentOccupant is findLastOccupant that returns nil once the reads have reached costLimit, unless that is 0.
+func (v *view) findRecentOccupant(path string, costLimit int) (last *entry) {
+	search := occupantSearch{view: v, remainingFormerLinks: math.MaxInt, costLimit: costLimit, yield: func(occupant *entry) bool {
 		last = occupant
 		return false
 	}}
@@ -32,6 +38,8 @@ type occupantSearch struct {
 	yield func(*entry) bool
 	// remainingFormerLinks is the number of superseded links after which the search ends.
 	remainingFormerLinks int
+	// costLimit, unless it is 0, is the read cost of the view from which the search tries no further link of a name.
+	costLimit int
 	// interval holds the seqs during which the entry that yield receives was at the path.
 	interval seqRange
 }
@@ -59,6 +67,9 @@ func (s *occupantSearch) visitDirectory(directory *node, path string, window seq
 		}
 		if lifetime.start <= window.start {
 			break
+		}
+		if s.costLimit > 0 && s.state.getReadCost() >= s.costLimit {
+			return false
 		}
 	}
 	return true
@@ -128,7 +139,7 @@ func (v *view) findLastEvent(fileID uint64) *entry {
 		return nil
 	}
 	if deletionSeq := v.findDeletionSeq(revision); deletionSeq != 0 && !revision.IsDeleted {
-		revision = newImpliedTombstone(revision, deletionSeq, v.getJournalEntry(deletionSeq))
+		revision = newImpliedTombstone(revision, deletionSeq, v.getEntryHeader(deletionSeq))
 	}
 	return v.withSeq(revision.Revision).locateNode(revision)
 }
@@ -149,6 +160,6 @@ func (v *view) getJournalEntry(seq uint64) *wire.JournalEntry {
 // findSeq returns the last seq with a time of at most timeUnixNano, or 0.
 func (v *view) findSeq(timeUnixNano int64) uint64 {
 	return uint64(sort.Search(int(v.head.Seq), func(index int) bool {
-		return v.getJournalEntry(uint64(index)+1).GetTimeUnixNano() > timeUnixNano
+		return v.getEntryHeader(uint64(index)+1).GetTimeUnixNano() > timeUnixNano
 	}))
 }

@@ -13,8 +13,9 @@ func (v *view) listConflicts(query *journalpb.Query, answer *journalpb.Answer) *
 	if reason != nil {
 		return reason
 	}
+	budget := &pageBudget{state: v.state, answer: answer}
 	if query.IncludesMarks && len(token.position) > integerSize {
-		v.listMarks(query, token.position, answer)
+		v.listMarks(query, token.position, budget, answer)
 		return nil
 	}
 	prefix := newKey(prefixConflict, v.namespace)
@@ -22,12 +23,12 @@ func (v *view) listConflicts(query *journalpb.Query, answer *journalpb.Answer) *
 	for key := range v.state.Scan(newKey(prefixConflict, v.namespace, firstID), kv.PrefixEnd(prefix)) {
 		_, fileID := cutLastInteger(key)
 		conflictCopy := v.findByID(fileID)
-		if conflictCopy == nil {
-			continue // An ancestor is deleted.
-		}
-		if len(answer.Entries) == 2*getLimit(query, api.MaxListLimit) {
+		if !budget.admitItem() || conflictCopy != nil && len(answer.Entries) == 2*getLimit(query, api.MaxListLimit) {
 			answer.NextPageToken = pageToken{seq: v.seq, position: string(appendInteger(nil, fileID))}.String()
 			return nil
+		}
+		if conflictCopy == nil {
+			continue // An ancestor is deleted.
 		}
 		original, op := v.findByID(conflictCopy.ConflictOf), ""
 		if original == nil {
@@ -41,13 +42,13 @@ func (v *view) listConflicts(query *journalpb.Query, answer *journalpb.Answer) *
 		appendFileInfo(answer, original, op)
 	}
 	if query.IncludesMarks {
-		v.listMarks(query, "", answer)
+		v.listMarks(query, "", budget, answer)
 	}
 	return nil
 }
 
 // listMarks adds, from position on, the entry of each mark followed by the superseded revision.
-func (v *view) listMarks(query *journalpb.Query, position string, answer *journalpb.Answer) {
+func (v *view) listMarks(query *journalpb.Query, position string, budget *pageBudget, answer *journalpb.Answer) {
 	prefix := newKey(prefixMark, v.namespace)
 	for key, mark := range decodeRecords[journalpb.Mark](v.state.Scan(append(newKey(prefixMark, v.namespace), position...), kv.PrefixEnd(prefix))) {
 		remainder, revision := cutLastInteger(key)
@@ -57,12 +58,14 @@ func (v *view) listMarks(query *journalpb.Query, position string, answer *journa
 		if current == nil {
 			current = v.findLastEvent(mark.FileId)
 		}
-		if superseded == nil || save == nil || current == nil || superseded.IsPurged {
-			continue // A storage error fails the query, and erasure will remove the mark of a purged revision.
-		}
-		if len(answer.Entries) == 2*getLimit(query, api.MaxListLimit) {
+		// A storage error fails the query, and erasure will remove the mark of a purged revision.
+		isListed := superseded != nil && save != nil && current != nil && !superseded.IsPurged
+		if !budget.admitItem() || isListed && len(answer.Entries) == 2*getLimit(query, api.MaxListLimit) {
 			answer.NextPageToken = pageToken{seq: v.seq, position: string(key[len(prefix):])}.String()
 			return
+		}
+		if !isListed {
+			continue
 		}
 		if current.IsDeleted {
 			op = current.Op

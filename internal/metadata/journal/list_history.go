@@ -20,14 +20,15 @@ func (v *view) listHistory(query *journalpb.Query, answer *journalpb.Answer) *re
 		if err := api.ValidatePath(query.Path); query.FileId == 0 && err != nil {
 			return convertValidationError(err)
 		}
-		file := past.findLastSelected(query)
+		file := past.findLastSelected(query, 0)
 		if file == nil {
 			return newRefusal(api.CodeNotFound, "%s has no history", describeTarget(&operation{FileId: query.FileId, Path: query.Path}))
 		}
 		fileID = file.FileId
 	}
+	budget := pageBudget{state: v.state, answer: answer}
 	for event := past.findLastEvent(fileID); event != nil; event = v.withSeq(event.Revision - 1).findLastEvent(fileID) {
-		if len(answer.Entries) == getLimit(query, api.MaxListLimit) {
+		if len(answer.Entries) == getLimit(query, api.MaxListLimit) || !budget.admitItem() {
 			answer.NextPageToken = pageToken{seq: event.Revision, position: string(appendInteger(nil, fileID))}.String()
 			break
 		}
@@ -42,9 +43,16 @@ func (v *view) listDeleted(query *journalpb.Query, answer *journalpb.Answer) *re
 		return reason
 	}
 	filter := restorableFilter{current: v, remainingEntryCount: maxExaminedEntries}
+	budget := pageBudget{state: v.state, answer: answer}
 	for deletion, position := range v.scanDeletions(token) {
+		if !budget.admitItem() {
+			answer.NextPageToken = token.String()
+			break
+		}
+		nextToken := pageToken{seq: deletion.Revision, position: position}
 		if query.ListsRestorable {
 			if deletion = filter.findRestorable(deletion); deletion == nil {
+				token = nextToken
 				continue
 			}
 		}
@@ -53,7 +61,7 @@ func (v *view) listDeleted(query *journalpb.Query, answer *journalpb.Answer) *re
 			break
 		}
 		appendFileInfo(answer, deletion, deletion.Op)
-		token = pageToken{seq: deletion.Revision, position: position}
+		token = nextToken
 	}
 	return nil
 }
@@ -72,7 +80,7 @@ func (v *view) scanDeletions(token pageToken) iter.Seq2[*entry, string] {
 				}
 				continue
 			}
-			children, journalEntry := decodeFormerChildren(fileID, value), v.getJournalEntry(deletionSeq)
+			children, journalEntry := decodeFormerChildren(fileID, value), v.getEntryHeader(deletionSeq)
 			if lastName, isSameKey := strings.CutPrefix(token.position, position); isSameKey && deletionSeq == token.seq {
 				children.firstName = lastName + "\x01"
 			}

@@ -152,7 +152,7 @@ func (m *Machine) Apply(stored kv.ReadWriter, encodedBatch []byte) ([]*journalpb
 			results[index] = &journalpb.Result{Refusal: &refusal{Code: string(CodeDeferred)}}
 			continue
 		}
-		m.buffer.lookupCount = 0
+		m.buffer.lookupCount, m.buffer.sizeCost = 0, 0
 		if needsCoverage(command) {
 			m.buffer.Reader = hideMovedKeys(m.cache, m.shard.SplitStatus)
 		}

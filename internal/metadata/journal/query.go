@@ -187,7 +187,7 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 	}
 	file, reason := selected.selectEntry(query.FileId, query.Path)
 	if v.head.LastPurgeSeq > 0 && reason.GetCode() == string(api.CodeNotFound) {
-		if last := selected.findLastSelected(query); last != nil && last.IsPurged {
+		if last := selected.findLastSelected(query, v.state.getReadCost()+maxRecentOccupantCost); last != nil && last.IsPurged {
 			return checkNotPurged(last)
 		}
 	}
@@ -211,12 +211,12 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 	return nil
 }
 
-// findLastSelected returns the entry that query selects or, if there is none, last selected.
-func (v *view) findLastSelected(query *journalpb.Query) *entry {
+// findLastSelected returns the entry that query selects or, if there is none, last selected. costLimit is that of findRecentOccupant.
+func (v *view) findLastSelected(query *journalpb.Query, costLimit int) *entry {
 	if query.FileId != 0 {
 		return v.findLastState(query.FileId)
 	}
-	return v.findLastOccupant(query.Path)
+	return v.findRecentOccupant(query.Path, costLimit)
 }
 
 func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *refusal {

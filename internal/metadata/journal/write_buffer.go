@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/metadata/nameindex"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
@@ -31,9 +32,10 @@ type writeBuffer struct {
 	indexByKey map[string]int
 	// arena holds the buffered keys and records. lookupKey is the last argument of Reader.Get.
 	arena, lookupKey []byte
-	// lookupCount measures the reads; see maxCommitLookups.
-	lookupCount int
-	ancestors   ancestorCache
+	// lookupCount measures the reads, and sizeCost the bytes of their values in the same unit; see maxCommitLookups.
+	lookupCount, sizeCost int
+	ancestors             ancestorCache
+	entryHeaders          map[entryKey]*wire.JournalEntry
 	// lastParents is used only by views that observe no buffered writes.
 	lastParents *formerParents
 	// nameCache may be set for a query.
@@ -79,6 +81,7 @@ func (b *writeBuffer) Get(key []byte) ([]byte, bool) {
 	}
 	b.lookupKey = append(b.lookupKey[:0], key...)
 	value, found := b.Reader.Get(b.lookupKey)
+	b.sizeCost += len(value) / bytesPerLookup
 	if found && isCacheable(key) {
 		value = append(b.allocateBytes(len(value))[:0], value...) // cachedState overwrites its values.
 	}
@@ -100,10 +103,13 @@ func (b *writeBuffer) countPairs(pairs iter.Seq2[[]byte, []byte]) iter.Seq2[[]by
 		b.lookupCount += lookupsPerScan
 		pairs(func(key, value []byte) bool {
 			b.lookupCount++
+			b.sizeCost += len(value) / bytesPerLookup
 			return yield(key, value)
 		})
 	}
 }
+
+func (b *writeBuffer) getReadCost() int { return b.lookupCount + b.sizeCost }
 
 func (b *writeBuffer) setValue(key, value []byte) { b.addWrite(key, value, true) }
 
@@ -163,5 +169,5 @@ func (b *writeBuffer) flushWrites(destination kv.Writer) {
 
 func (b *writeBuffer) discardWrites() {
 	clear(b.writes)
-	b.writes, b.indexByKey, b.ancestors = b.writes[:0], nil, nil
+	b.writes, b.indexByKey, b.ancestors, b.entryHeaders = b.writes[:0], nil, nil, nil
 }

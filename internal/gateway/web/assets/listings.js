@@ -22,10 +22,13 @@ export const readWithNewParameters = (namespace, suffix, parameters, newParamete
  * @param {Namespace} namespace
  */
 export async function listConflicts(namespace) {
-  /** @type {{conflicts: Conflict[], next_page_token?: string}} */
-  const {conflicts, next_page_token} = await readWithNewParameters(namespace, 'conflicts', {limit: MAX_LISTED_CONFLICTS}, {include: 'superseded'});
+  /** @type {{items: Conflict[], hasMore: boolean}} */
+  const {items: conflicts, hasMore} = await readListing(MAX_LISTED_CONFLICTS, async (paging) => {
+    const page = await readWithNewParameters(namespace, 'conflicts', paging, {include: 'superseded'});
+    return {...page, files: page.conflicts};
+  });
   const isMark = (/** @type {Conflict} */ {kind}) => kind === 'superseded';
-  return {copies: conflicts.filter((conflict) => !isMark(conflict)), marks: conflicts.filter(isMark), hasMore: Boolean(next_page_token)};
+  return {copies: conflicts.filter((conflict) => !isMark(conflict)), marks: conflicts.filter(isMark), hasMore};
 }
 
 /**
