@@ -8,11 +8,9 @@ import (
 	"image"
 	"image/color"
 	_ "image/gif" // The blank imports register decoders.
-	"io"
 
-	"github.com/bep/imagemeta"
 	_ "golang.org/x/image/bmp"
-	_ "golang.org/x/image/tiff"
+	"golang.org/x/image/tiff"
 	_ "golang.org/x/image/webp"
 
 	"github.com/tessera-drive/tessera/api"
@@ -80,10 +78,25 @@ func (h header) checkScanCount(encoded []byte) error {
 	return nil
 }
 
+// decodeImage stops once ctx ends.
+func decodeImage(ctx context.Context, encoded []byte) (source image.Image, format string, err error) {
+	header, err := decodeHeader(encoded)
+	if err != nil {
+		return nil, "", err
+	}
+	reader := contextReader{ctx, bytes.NewReader(encoded)}
+	if header.format != "tiff" {
+		return image.Decode(reader)
+	}
+	// image.Decode hides ReadAt. The decoder would then buffer the file, and decode any number of tiles without a read.
+	source, err = tiff.Decode(reader)
+	return source, header.format, err
+}
+
 // contextReader stops a decoder once ctx ends.
 type contextReader struct {
 	ctx    context.Context
-	reader io.Reader
+	reader *bytes.Reader
 }
 
 func (r contextReader) Read(buffer []byte) (int, error) {
@@ -94,22 +107,9 @@ func (r contextReader) Read(buffer []byte) (int, error) {
 	return r.reader.Read(buffer[:min(len(buffer), maxReadBytes)])
 }
 
-var metadataFormats = map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG, "tiff": imagemeta.TIFF, "webp": imagemeta.WebP}
-
-// readOrientation returns the EXIF orientation, or 1 if it is absent or malformed, as image viewers do.
-func readOrientation(encoded []byte, format string) int {
-	orientation := 1
-	if metadataFormat, hasMetadata := metadataFormats[format]; hasMetadata {
-		_, _ = imagemeta.Decode(imagemeta.Options{
-			R: bytes.NewReader(encoded), ImageFormat: metadataFormat, Sources: imagemeta.EXIF,
-			ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Namespace == "IFD0" && tag.Tag == "Orientation" },
-			HandleTag: func(tag imagemeta.TagInfo) error {
-				if value, isShort := tag.Value.(uint16); isShort && 1 <= value && value <= 8 {
-					orientation = int(value)
-				}
-				return imagemeta.ErrStopWalking
-			},
-		})
+func (r contextReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
 	}
-	return orientation
+	return r.reader.ReadAt(buffer, offset)
 }

@@ -25,7 +25,7 @@ func estimateScalingBytes(size int) int64 {
 
 // renderImage returns an upright thumbnail without the metadata of its source.
 func renderImage(ctx context.Context, encoded []byte, size int) (Image, error) {
-	source, format, err := image.Decode(contextReader{ctx, bytes.NewReader(encoded)})
+	source, format, err := decodeImage(ctx, encoded)
 	if ctx.Err() != nil {
 		return Image{}, context.Cause(ctx)
 	} else if err != nil {
