@@ -43,6 +43,7 @@ const (
 	AlarmReplicaFault    AlarmKind = "replica_fault"
 	AlarmSlowNode        AlarmKind = "slow_node"
 	AlarmGCSuspended     AlarmKind = "gc_suspended"
+	AlarmRestorePending  AlarmKind = "restore_pending"
 	AlarmSiteAtRisk      AlarmKind = "site_at_risk"
 )
 

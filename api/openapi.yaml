@@ -2516,7 +2516,7 @@ components:
       type: string
       enum: [no_quorum, no_table, mass_failure, last_copy, incomplete, unwritable, disk_full, nearly_full, unplaced,
         map_change_failed, missing_voter, node_fault,
-        replica_fault, lost_blocks, unchecked_blocks, slow_node, gc_suspended, site_at_risk]
+        replica_fault, lost_blocks, unchecked_blocks, slow_node, gc_suspended, restore_pending, site_at_risk]
     Op:
       type: string
       description: >-

@@ -50,6 +50,8 @@ type Backup struct {
 	expectedPacks *externalsort.Sorter
 	// versionPurges is the result of the last listVersionPurges.
 	versionPurges map[block.Hash]bool
+	// earlierPoints are those that existed before the export.
+	earlierPoints []pointEntry
 	// mutex guards manifest and purgedBlocks while blocks are copied.
 	mutex        sync.Mutex
 	manifest     manifest
@@ -119,7 +121,10 @@ func (b *Backup) openRepository(ctx context.Context, clusterID string) (lockCont
 	return lockContext, unlock, nil
 }
 
-func (b *Backup) writePoint(ctx context.Context, plan api.BackupPlan) error {
+func (b *Backup) writePoint(ctx context.Context, plan api.BackupPlan) (err error) {
+	if b.earlierPoints, err = b.repository.listPointEntries(ctx); err != nil {
+		return err
+	}
 	b.manifest = manifest{Summary: Summary{ClusterID: plan.ClusterID, HistoryID: backup.GetHistoryID(plan), StartTime: plan.StartTime}, Groups: make([]stream, plan.GroupCount)}
 	var missingSorter externalsort.Sorter
 	defer missingSorter.Close()
@@ -298,15 +303,33 @@ func (b *Backup) writeManifest(ctx context.Context) error {
 	if err := cmp.Or(b.repository.confirmPacks(ctx, b.expectedPacks), b.repository.confirmParts(ctx, parts), b.repository.confirmKeys(ctx)); err != nil {
 		return err
 	}
-	entries, err := b.repository.listPointEntries(ctx)
-	if err != nil {
+	if _, err := b.listPointsWithoutRival(ctx); err != nil {
 		return err
 	}
 	suffix := newObjectID()
-	b.manifest.ID = fmt.Sprintf("%d-%x", getNewestNumber(entries)+1, suffix[:4])
+	b.manifest.ID = fmt.Sprintf("%d-%x", getNewestNumber(b.earlierPoints)+1, suffix[:4])
 	name := pointDirectory + "/" + b.manifest.ID
 	if err := b.repository.putJSON(ctx, name, b.manifest); err != nil {
 		return err
 	}
-	return cmp.Or(b.repository.confirmManifest(ctx, b.manifest.ID), b.retainNames(ctx, name))
+	if err := b.retainNames(ctx, name); err != nil {
+		return err
+	}
+	entries, err := b.listPointsWithoutRival(ctx)
+	if err != nil {
+		return err
+	}
+	return b.repository.confirmManifest(ctx, entries, b.manifest.ID)
+}
+
+// listPointsWithoutRival fails if another backup has added a point since the export, as after a pause that ended this one's lease.
+// Either point may lack commits of the other. The problem has api.CodeHistoryMismatch, for which backup.RunWithPlan exports the metadata again.
+func (b *Backup) listPointsWithoutRival(ctx context.Context) ([]pointEntry, error) {
+	entries, err := b.repository.listPointEntries(ctx)
+	for _, entry := range entries {
+		if entry.number > getNewestNumber(b.earlierPoints) && entry.id != b.manifest.ID {
+			return nil, api.NewProblem(api.CodeHistoryMismatch, "another backup has added restore point %s meanwhile; repeat this one", entry.id)
+		}
+	}
+	return entries, err
 }

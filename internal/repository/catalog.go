@@ -63,7 +63,10 @@ func (r *Repository) scanPacks(ctx context.Context, damage *damageSet, visit fun
 			return listed.Err()
 		}
 		state := packIndexed
-		if size := parsePackSize(encodedSize); size != entry.getSize() {
+		if size := parsePackSize(encodedSize); size == objectstore.UnknownSize {
+			state = packResized
+			damage.add(&DamageError{entry.getName(), objectstore.ErrReadFailed})
+		} else if size != entry.getSize() {
 			state = packResized
 			damage.add(&DamageError{entry.getName(), fmt.Errorf("it has %d bytes, expected %d", size, entry.getSize())})
 		}

@@ -71,16 +71,12 @@ func (r *Repository) confirmKeys(ctx context.Context) error {
 	return nil
 }
 
-// confirmManifest fails unless the point with pointID is listed and opens.
-func (r *Repository) confirmManifest(ctx context.Context, pointID string) error {
-	entries, err := r.listPointEntries(ctx)
-	if err != nil {
-		return err
-	}
+// confirmManifest fails unless the point with pointID is among the listed entries, and opens.
+func (r *Repository) confirmManifest(ctx context.Context, entries []pointEntry, pointID string) error {
 	index := slices.IndexFunc(entries, func(entry pointEntry) bool { return entry.id == pointID })
 	if index < 0 {
 		return fmt.Errorf("the repository does not list the new restore point %s; repeat the backup", pointID)
 	}
-	_, err = r.readPoint(ctx, entries[index])
+	_, err := r.readPoint(ctx, entries[index])
 	return err
 }

@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 		key := sha256.Sum256(append([]byte(password), salt...))
 		return key[:]
 	}
-	targetPackBytes = 1000
+	targetPackBytes, readRetryDelays = 1000, make([]time.Duration, len(readRetryDelays))
 	os.Exit(m.Run())
 }
 

@@ -139,7 +139,7 @@ func (r *Repository) decodeTrailer(id objectID, tail []byte, packSize int64) (de
 }
 
 func (r *Repository) readTrailer(ctx context.Context, id objectID, packSize int64) (pack, error) {
-	tail := make([]byte, min(packSize, getTrailerSize(maxPackBlockCount)))
+	tail := make([]byte, min(max(packSize, 0), getTrailerSize(maxPackBlockCount)))
 	if len(tail) > 0 {
 		if err := r.readRange(ctx, id.getName(packDirectory), packSize-int64(len(tail)), tail); err != nil {
 			return pack{}, err

@@ -24,10 +24,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync"
 
 	"github.com/tessera-drive/tessera/internal/repository/objectstore"
 )
@@ -72,6 +72,8 @@ type Repository struct {
 	// keyObject is the content of an intact key object. damagedKeys lists the copies that differ from it.
 	keyObject   []byte
 	damagedKeys []*DamageError
+	// failedNames holds the objects that repeatRead has found damaged.
+	failedNames sync.Map
 }
 
 // objectID makes the name of an object unique.
@@ -145,17 +147,6 @@ func (r *Repository) putBytes(ctx context.Context, name string, data []byte) err
 func (r *Repository) putObject(ctx context.Context, name string, plaintext []byte) (object, error) {
 	sealed := r.getSealer(name).appendSealed(make([]byte, 0, len(plaintext)+sealOverhead), plaintext, nil)
 	return object{name, int64(len(sealed))}, r.putBytes(ctx, name, sealed)
-}
-
-// readRange returns a *DamageError only if the store has answered. Any other error says nothing about the object.
-func (r *Repository) readRange(ctx context.Context, name string, offset int64, buffer []byte) error {
-	err := r.store.Read(ctx, name, offset, buffer)
-	if errors.Is(err, objectstore.ErrUnreadable) {
-		return &DamageError{name, err}
-	} else if err != nil {
-		return fmt.Errorf("read repository object %s: %w", name, err)
-	}
-	return nil
 }
 
 func (r *Repository) readBytes(ctx context.Context, stored object) ([]byte, error) {

@@ -4,23 +4,35 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// CollectGrants returns the revoked grants of this gateway and of the others that answer, for a restore point.
+// collectionTimeout is below the time for which the SDK retries a request.
+const collectionTimeout = 10 * time.Second
+
+// CollectGrants returns every acknowledged revocation, for a restore point. This gateway may have been down, so it reads the holders as a new history does.
 func (l *Log) CollectGrants(ctx context.Context) ([]accounts.Grant, error) {
 	if err := l.WaitForAccounts(ctx); err != nil {
 		return nil, err
 	}
-	for _, gateway := range l.listPeers() {
-		_, _ = l.fetchGrants(ctx, gateway.Address, grantCursor{}, l.addFetchedGrants)
+	// The gateway's own store must not receive them, because it repeats only the grants that are new to it.
+	l.enterLineage()
+	scratch := &Log{Holder: &Holder{logger: l.logger, getMap: l.getMap, store: l.store.clone()}, runtime: l.runtime, control: l.control, pool: l.pool}
+	holders := newCollection(scratch)
+	defer holders.tasks.Wait()
+	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
+	defer cancel()
+	if holders.waitForQuorum(ctx) != nil {
+		return nil, api.NewProblem(api.CodeUnavailable, "too few storage nodes have sent their revocations within %s; start those that are down, or remove them", collectionTimeout)
 	}
-	grants, _ := l.store.listGrants()
+	grants, _ := scratch.store.listGrants()
 	return grants, nil
 }
 

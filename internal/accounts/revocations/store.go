@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -74,6 +75,17 @@ func openStore(path string, maxCountPerKind int) (*store, error) {
 	}
 	s.unwritten = nil
 	return s, err
+}
+
+// clone returns a store with the same grants, which must not be flushed.
+func (s *store) clone() *store {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	cloned := &store{maxCountPerKind: s.maxCountPerKind, versionByGrant: maps.Clone(s.versionByGrant), grantsByKind: maps.Clone(s.grantsByKind), lineage: s.lineage, version: s.version}
+	for kind, grants := range cloned.grantsByKind {
+		cloned.grantsByKind[kind] = slices.Clip(grants)
+	}
+	return cloned
 }
 
 func (s *store) addRecord(added record) {

@@ -56,6 +56,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	s.shardService = shard.NewService(runtime, historySource{s})
 	s.shardService.Clock, s.controlService.Clock, s.controlClient.ListRaftPeers = &s.controlClient.Clock, &s.controlClient.Clock, s.listRaftPeers
 	s.shardService.SplitNetwork = s.newSplitNetwork()
+	s.controlService.GetShardVersion = s.shardService.GetHighestFormatVersion
 	watchdog := diskhealth.NewWatchdog(runtime, s.controlClient)
 	var err error
 	if s.host, err = multiraft.NewHost(runtime, backup.WrapFactory(s.newStateMachine)); err != nil {

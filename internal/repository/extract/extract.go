@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/base/externalsort"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
@@ -33,6 +35,9 @@ const (
 	maxListedFailureCount = 1000
 	temporaryNamePrefix   = ".tessera-extract-"
 )
+
+// syncFile is a variable so that a test can record the calls.
+var syncFile = (*os.File).Sync
 
 // Result describes an extraction.
 type Result struct {
@@ -59,7 +64,7 @@ type blockSource interface {
 }
 
 // Run writes the current entries of the namespace whose ID or name is selector to directory, which must be empty or absent.
-// A file gets its name only once it is complete. A failure of one entry is in the result, and does not stop the others.
+// A file gets its name only once it is complete and durable. A failure of one entry is in the result, and does not stop the others.
 func Run(ctx context.Context, point *repository.Point, selector, directory string, progress *repository.Progress) (Result, error) {
 	if err := checkIsEmpty(directory); err != nil {
 		return Result{}, err
@@ -142,6 +147,9 @@ type treeWriter struct {
 	progress *repository.Progress
 	tasks    *errgroup.Group
 
+	// directories lists the created ones. Only the walk changes it.
+	directories []string
+
 	mutex  sync.Mutex
 	result Result
 }
@@ -149,7 +157,7 @@ type treeWriter struct {
 // writeTree calls walk, which passes each directory to visit before its entries.
 func writeTree(ctx context.Context, directory string, blocks blockSource, progress *repository.Progress,
 	walk func(visit func(journal.ExportedEntry) error) error) (Result, error) {
-	if err := os.MkdirAll(directory, 0o777); err != nil {
+	if err := atomicfile.CreateDirectory(directory, 0o777); err != nil {
 		return Result{}, err
 	}
 	root, err := os.OpenRoot(directory)
@@ -157,15 +165,39 @@ func writeTree(ctx context.Context, directory string, blocks blockSource, progre
 		return Result{}, err
 	}
 	defer root.Close()
-	writer := &treeWriter{root: root, blocks: blocks, progress: progress, result: Result{Failures: []Failure{}}}
+	writer := &treeWriter{root: root, blocks: blocks, progress: progress, directories: []string{"."}, result: Result{Failures: []Failure{}}}
 	writer.tasks, ctx = errgroup.WithContext(ctx)
 	writer.tasks.SetLimit(maxParallelBlockCount)
 	walkError := walk(func(entry journal.ExportedEntry) error {
 		writer.startEntry(ctx, entry)
 		return ctx.Err()
 	})
-	err = cmp.Or(writer.tasks.Wait(), walkError)
-	return writer.result, err
+	if err := cmp.Or(writer.tasks.Wait(), walkError); err != nil {
+		return writer.result, err
+	}
+	return writer.result, writer.syncDirectories()
+}
+
+// syncDirectories makes every name durable.
+func (w *treeWriter) syncDirectories() error {
+	var syncs errgroup.Group
+	syncs.SetLimit(maxParallelBlockCount)
+	for _, localPath := range w.directories {
+		syncs.Go(func() error { return syncDirectory(w.root, localPath) })
+	}
+	return syncs.Wait()
+}
+
+// syncDirectory opens localPath through root, because its absolute path may be too long. Windows has no such call, and needs none.
+func syncDirectory(root *os.Root, localPath string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	directory, err := root.Open(localPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(directory), directory.Close())
 }
 
 func (w *treeWriter) recordOutcome(entry journal.ExportedEntry, err error) {
@@ -186,7 +218,10 @@ func (w *treeWriter) startEntry(ctx context.Context, entry journal.ExportedEntry
 	case err != nil:
 		w.recordOutcome(entry, fmt.Errorf("this system does not allow the name: %w", err))
 	case entry.Kind == api.KindDirectory:
-		w.recordOutcome(entry, w.root.Mkdir(localPath, 0o777))
+		if err = w.root.Mkdir(localPath, 0o777); err == nil {
+			w.directories = append(w.directories, localPath)
+		}
+		w.recordOutcome(entry, err)
 	case entry.Kind == api.KindSymlink:
 		w.recordOutcome(entry, w.root.Symlink(entry.Target, localPath))
 	default:
@@ -266,7 +301,7 @@ func (w *treeWriter) releaseFile(file *pendingFile) {
 		w.recordOutcome(file.entry, err)
 		return
 	}
-	err = output.Close()
+	err = errors.Join(syncFile(output), output.Close())
 	if blockError := file.err.Load(); blockError != nil {
 		err = *blockError
 	} else if size := file.writtenBytes.Load(); size != file.entry.Size {

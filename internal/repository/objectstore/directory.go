@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -120,10 +121,19 @@ func (s *directoryStore) Read(ctx context.Context, name string, offset int64, bu
 	if err := s.checkRoot(); err != nil {
 		return err
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: %s", ErrUnreadable, err.Error()) // No reader may take it for the end of its input.
+	} else if mayBeDamage(err) {
+		return fmt.Errorf("%w: %w", ErrReadFailed, err)
 	}
 	return err
+}
+
+// mayBeDamage is false for the errors that concern this process or its connection. Filesystems report damage with many others.
+func mayBeDamage(err error) bool {
+	number, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !number.Temporary() && !errors.Is(number, fs.ErrPermission) &&
+		!slices.Contains([]syscall.Errno{syscall.ENFILE, syscall.ENOMEM, syscall.ENOTCONN, syscall.ESTALE, syscall.EHOSTDOWN}, number)
 }
 
 func (s *directoryStore) List(ctx context.Context, directory string, visit func(name string, size int64) error) error {
@@ -167,6 +177,8 @@ func (s *directoryStore) visitEntry(ctx context.Context, name string, visit func
 	switch info, err := os.Stat(s.getPath(name)); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case mayBeDamage(err):
+		return visit(name, UnknownSize)
 	case err != nil:
 		return err
 	case info.IsDir() && strings.Count(name, "/") < maxDirectoryDepth:

@@ -30,7 +30,7 @@ func (s *bucketStore) readLease(ctx context.Context) (current lease, err error) 
 	encoded := make([]byte, binary.Size(current))
 	if err = s.Read(ctx, lockName, 0, encoded); err == nil {
 		_, err = binary.Decode(encoded, binary.BigEndian, &current)
-	} else if errors.Is(err, ErrUnreadable) {
+	} else if errors.Is(err, ErrUnreadable) || errors.Is(err, ErrReadFailed) { // A damaged lock object must not stop every backup.
 		err = nil
 	}
 	return current, err

@@ -10,11 +10,16 @@ import (
 )
 
 var (
-	// ErrUnreadable means that the store has answered, and that an object is absent, too short or on a bad sector.
+	// ErrUnreadable means that the store has answered, and that an object is absent or too short.
 	ErrUnreadable = errors.New("the object is missing, truncated or unreadable")
+	// ErrReadFailed means that the store has answered a read with an error of its own, as it does for a damaged object and during an outage.
+	ErrReadFailed = errors.New("the store failed to read the object")
 	// ErrLocked is returned by Lock, and ends its context, if another process holds the lock.
 	ErrLocked = errors.New("another backup to this repository is running")
 )
+
+// UnknownSize is the listed size of a damaged entry.
+const UnknownSize = -1
 
 // Store is safe for concurrent use. Names are relative, and separated by slashes.
 type Store interface {
@@ -25,6 +30,7 @@ type Store interface {
 	// Read fills buffer, which is not empty, from offset.
 	Read(ctx context.Context, name string, offset int64, buffer []byte) error
 	// List calls visit sequentially, in any order, for each object beneath directory, which is "" for all.
+	// The size is UnknownSize for an entry that the store fails to read.
 	List(ctx context.Context, directory string, visit func(name string, size int64) error) error
 	// Lock prepares the store for writing, and excludes other callers until unlock is called or the process ends.
 	// It only prevents duplicate work: no data depends on it.

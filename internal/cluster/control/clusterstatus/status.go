@@ -29,6 +29,8 @@ func (s *Survey) DescribeCluster() api.Cluster {
 	cluster.Sites = s.describeSites(&cluster)
 	alarms := s.listSlowNodeAlarms()
 	s.addDiskCheckAlarms(&alarms)
+	alarms.addIf(s.Map.GetPendingRestore() != "", api.AlarmRestorePending,
+		"no gateway serves until the restore of point %s has finished; if its command has ended, repeat it", s.Map.GetPendingRestore())
 	cluster.Healthy = cluster.Healthy && len(alarms) == 0
 	s.addGroupAlarms(&alarms, cluster.Groups)
 	s.addHostAlarms(&alarms)

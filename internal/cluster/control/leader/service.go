@@ -39,6 +39,8 @@ type Replica interface {
 type Service struct {
 	// Clock gives changes of the map their time. It may be replaced before Run.
 	Clock *clock.Clock
+	// GetShardVersion, which may be set before Run, returns the highest format version of the shards on this node.
+	GetShardVersion func() uint32
 
 	runtime *node.Runtime
 	replica Replica
@@ -235,6 +237,9 @@ func (s *Service) executeUserCommand(ctx context.Context, command *controlpb.Com
 func (s *Service) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
 	if command.MapDelta != nil || command.DeltaFragment != nil {
 		if err := node.CheckCallerHoldsAuthority(ctx); err != nil {
+			return nil, err
+		}
+		if err := s.checkFirstMap(command); err != nil {
 			return nil, err
 		}
 	}

@@ -203,6 +203,9 @@ func (b *Builder) updateSettings(values map[string]string) error {
 	if err := settings.Validate(assigned); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "%v", err)
 	}
+	if value, isSet := values[clustermap.PendingRestore.Key]; isSet && value == "" && b.GetPendingRestore() != "" {
+		b.suspectAllPartitions() // The repository may have lacked blocks, and the first map had no partition to suspect.
+	}
 	for key := range values {
 		delete(b.Settings, key)
 	}
