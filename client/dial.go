@@ -61,6 +61,10 @@ func (c *Client) dialSocket(ctx context.Context, network, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
+	// After a close or the end of the process, the kernel would go on retransmitting an abandoned request, which could undo a later one.
+	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
+		_ = tcpConn.SetLinger(0) // It fails only on a closed connection.
+	}
 	socket, target := netio.NewConn(conn), ctx.Value(dialTargetKey{}).(*dialTarget)
 	if err := c.forwardProxy.waitForTurn(ctx, target); err != nil {
 		conn.Close()

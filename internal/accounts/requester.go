@@ -4,12 +4,13 @@ import "context"
 
 type requesterCheckKey struct{}
 
-// WithRequesterCheck makes the Client call check before it sends a command under the returned context, and return its error instead.
+// WithRequesterCheck makes a node call check before each attempt of a command of the control group under the returned context, and return its error instead.
 func WithRequesterCheck(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, requesterCheckKey{}, check)
 }
 
-func checkRequester(ctx context.Context) error {
+// CheckRequester returns the result of the check of WithRequesterCheck, or nil if ctx has none.
+func CheckRequester(ctx context.Context) error {
 	if check, isSet := ctx.Value(requesterCheckKey{}).(func() error); isSet {
 		return check()
 	}

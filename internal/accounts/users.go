@@ -253,9 +253,6 @@ func (c *Client) RevokeDevice(ctx context.Context, actor Identity, user, deviceI
 }
 
 func (c *Client) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
-	if err := checkRequester(ctx); err != nil {
-		return &controlpb.Receipt{}, err
-	}
 	command.RequestId = cmp.Or(command.RequestId, rand.Text())
 	command.UnixMs = c.clock.Now().UnixMilli()
 	receipt, err := c.control.Execute(ctx, command)

@@ -20,9 +20,9 @@ type Sample struct {
 	PeerTime, SendTime, ReceiveTime time.Time
 }
 
-// getOffset returns the offset of the peer's clock from now that is nearest to zero and consistent with the sample.
+// GetOffset returns the offset of the peer's clock from now that is nearest to zero and consistent with the sample.
 // Clocks that agree within the round-trip time therefore have an offset of exactly zero.
-func (s Sample) getOffset(now time.Time) time.Duration {
+func (s Sample) GetOffset(now time.Time) time.Duration {
 	wallOffset := s.PeerTime.Sub(now.Round(0))
 	return min(max(0, wallOffset+now.Sub(s.ReceiveTime)), wallOffset+now.Sub(s.SendTime))
 }
@@ -71,7 +71,7 @@ func (c *Clock) GetSkew() time.Duration { return -computeMedianOffset(c.getSampl
 func computeMedianOffset(samples []Sample, now time.Time) time.Duration {
 	offsets := make([]time.Duration, 1, 8)
 	for _, sample := range samples {
-		offsets = append(offsets, sample.getOffset(now))
+		offsets = append(offsets, sample.GetOffset(now))
 	}
 	slices.Sort(offsets)
 	return offsets[len(samples)/2]

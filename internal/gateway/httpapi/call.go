@@ -45,6 +45,7 @@ type call struct {
 	startTime       time.Time
 	accessCheckTime time.Time
 	watchdog        watchdog
+	confirmation    clientConfirmation
 	query           url.Values
 	// uploadLink is set once a request with accessUploadLink is authorized.
 	uploadLink *accounts.ShareLink

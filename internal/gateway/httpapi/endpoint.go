@@ -224,7 +224,8 @@ func (h *Handler) runHandler(ctx context.Context, route *endpoint, call *call) e
 		if err := call.checkClientIsWaiting(); err != nil {
 			return err
 		}
-		ctx = accounts.WithRequesterCheck(ctx, call.checkClientIsWaiting)
+		call.confirmation.isRequired = !route.isOnSavePath()
+		ctx = accounts.WithRequesterCheck(ctx, call.checkRequester)
 	}
 	return route.handle(h, shard.WithCredentialChecker(ctx, call), call)
 }

@@ -65,7 +65,7 @@ func (c *call) CheckCredential(ctx context.Context) error {
 	if _, err := c.authorize(ctx); err != nil {
 		return err
 	}
-	return c.checkClientIsWaiting()
+	return c.confirmClientIsWaiting(ctx)
 }
 
 // checkFileAccess fails unless call may still read a revision of a file, which selector names by ID.

@@ -41,10 +41,11 @@ func (t *transaction) findRecordedResult() *journalpb.Result {
 		return nil
 	case !bytes.Equal(record.RequestDigest, t.command.RequestDigest):
 		reason := newRefusal(api.CodeIdempotencyKeyReused, "the idempotency key was used for a different request")
-		reason.RecordedChunking = record.Chunking
+		reason.RecordedChunking, reason.IsRecorded = record.Chunking, true
 		return &journalpb.Result{Refusal: reason}
 	case record.Result.Refusal != nil:
 		record.Result.Refusal.Detail = "this request was refused when it was first sent with this idempotency key"
+		record.Result.Refusal.IsRecorded = true
 	}
 	return record.Result
 }
@@ -61,7 +62,7 @@ func (t *transaction) recordResult() {
 			return
 		}
 		// The wording may differ between releases, while the state of replicas must not.
-		defer func(detail string) { reason.Detail = detail }(reason.Detail)
+		defer func(detail string) { reason.Detail, reason.IsRecorded = detail, true }(reason.Detail)
 		reason.Detail = ""
 	}
 	record := &journalpb.IdempotencyRecord{RequestDigest: t.command.RequestDigest, Result: t.result, Chunking: t.command.Chunking}

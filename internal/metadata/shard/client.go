@@ -19,7 +19,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
-	"github.com/tessera-drive/tessera/internal/transport/rpc"
+	"github.com/tessera-drive/tessera/internal/transport/route"
 )
 
 // ConfirmationInterval is the period at which a feed is confirmed by a quorum.
@@ -182,12 +182,30 @@ func (s Scope) newCommand(idempotencyKey string) *journalpb.Command {
 }
 
 func (c *Client) executeInShard(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {
-	return c.executeAttempts(ctx, shard, command, new(false))
+	var attempts attemptHistory
+	result, err := c.executeAttempts(ctx, shard, command, &attempts)
+	return result, attempts.hideIndefiniteRefusal(result, err)
 }
 
-// executeAttempts sends command until shard is not frozen. *mayBeApplied is set once a split has refused
-// an attempt, because the transport may have repeated that attempt after an unknown outcome.
-func (c *Client) executeAttempts(ctx context.Context, shard int, command *journalpb.Command, mayBeApplied *bool) (result *journalpb.Result, err error) {
+// attemptHistory describes the earlier attempts of one command.
+type attemptHistory struct {
+	// mayBeApplied is set if the transport has reported an unknown outcome, and wasRedirected if a split has refused an attempt.
+	mayBeApplied, wasRedirected bool
+}
+
+// hideIndefiniteRefusal returns err, unless that is a refusal that an attempt with an unknown outcome could contradict.
+func (h attemptHistory) hideIndefiniteRefusal(result *journalpb.Result, err error) error {
+	if !h.mayBeApplied || result.GetRefusal().GetIsRecorded() {
+		return err
+	}
+	if _, isProblem := errors.AsType[*api.Problem](err); isProblem || errors.Is(err, ErrStalePins) {
+		return route.NewUnknownOutcomeError(err)
+	}
+	return err
+}
+
+// executeAttempts sends command until shard is not frozen.
+func (c *Client) executeAttempts(ctx context.Context, shard int, command *journalpb.Command, attempts *attemptHistory) (result *journalpb.Result, err error) {
 	if err := c.checkShard(shard); err != nil {
 		return nil, err
 	}
@@ -198,25 +216,27 @@ func (c *Client) executeAttempts(ctx context.Context, shard int, command *journa
 		return nil, api.NewProblem(api.CodeTooLarge, "the encoded request has %d bytes, the limit is %d", size, maxBatchBytes)
 	}
 	err = c.sendUntilUnfrozen(ctx, shard, command.HistoryId, func() (_ *journalpb.Refusal, err error) {
-		result, err = c.transport.Execute(c.setCommandCaller(ctx, command), shard, command)
-		if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal && *mayBeApplied {
-			return nil, rpc.Errorf(rpc.Unavailable, "the outcome is unknown, and the retry after a split was refused: %v", err)
+		if result, err = c.transport.Execute(c.setCommandCaller(ctx, command), shard, command); errors.Is(err, errIndefiniteRefusal) {
+			attempts.mayBeApplied, err = true, nil // The refusal may be one that leads to another attempt.
+		}
+		if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal && attempts.wasRedirected {
+			return nil, route.NewUnknownOutcomeError(err) // A Transport need not report that it has repeated the redirected attempt.
 		}
 		code := api.Code(result.GetRefusal().GetCode())
-		*mayBeApplied = *mayBeApplied || code == journal.CodeFrozen || code == journal.CodeWrongOwner
+		attempts.wasRedirected = attempts.wasRedirected || code == journal.CodeFrozen || code == journal.CodeWrongOwner
 		return result.GetRefusal(), err
 	})
 	return result, err
 }
 
 func (c *Client) executeInNamespace(ctx context.Context, command *journalpb.Command) (result *journalpb.Result, err error) {
-	mayBeApplied := false
+	var attempts attemptHistory
 	err = c.callInOwner(ctx, command.Namespace, command.HistoryId, func(shard int, historyID string) (err error) {
 		command.HistoryId = historyID
-		result, err = c.executeAttempts(ctx, shard, command, &mayBeApplied)
+		result, err = c.executeAttempts(ctx, shard, command, &attempts)
 		return err
 	})
-	return result, err
+	return result, attempts.hideIndefiniteRefusal(result, err)
 }
 
 func (c *Client) queryShard(ctx context.Context, shard int, query *journalpb.Query) (answer *journalpb.Answer, err error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/route"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -222,6 +223,9 @@ func enqueueCommand(request *rpc.Request, getEndpoint func(group uint32) (*endpo
 	var input shardpb.ExecuteRequest
 	if err := input.UnmarshalVTUnsafe(request.Body); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "execute request does not decode: %v", err)
+	}
+	if err := (route.Stamp{SendUnixNano: input.SendUnixNano, LifetimeNs: input.LifetimeNs}).CheckArrival(); err != nil {
+		return err
 	}
 	if len(input.Command) > maxBatchBytes {
 		return rpc.Errorf(rpc.InvalidArgument, "command has %d bytes, the limit is %d", len(input.Command), maxBatchBytes)

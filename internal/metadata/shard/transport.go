@@ -32,6 +32,9 @@ const (
 	maxSmallListingLength = 100
 )
 
+// errIndefiniteRefusal accompanies a refusal that the shard has not recorded, if an earlier attempt may still be applied.
+var errIndefiniteRefusal = rpc.Errorf(rpc.Unavailable, "the outcome is unknown, and the retry was refused")
+
 // ForwardedMethods are the methods that a client sends through a relay.
 var ForwardedMethods = []rpc.Method{methodExecute, methodQuery}
 
@@ -117,27 +120,33 @@ func (t *rpcTransport) Execute(ctx context.Context, shard int, command *journalp
 		return &journalpb.Result{Refusal: refusal}, nil
 	}
 	group, cost := getGroup(shard), uint32(journal.EstimateCost(command))
-	request, err := (&shardpb.ExecuteRequest{
+	request := shardpb.ExecuteRequest{
 		Group: group, Namespace: command.Namespace, Cost: cost, Command: encoded, ClusterVersion: clusterVersion,
 		WorkClass: uint32(workclass.FromContext(ctx)), IsCommit: command.GetCommit() != nil,
-	}).MarshalVT()
-	if err != nil {
-		return nil, err
 	}
 	result := &journalpb.Result{}
 	isOutcomeKnown := true
 	var credentialError error
 	err = t.router.DoWithLeaderContext(ctx, group, func(leaderContext context.Context, address string) error {
-		if credentialError = checkCredential(ctx, command); credentialError != nil {
-			return rpc.Errorf(rpc.PermissionDenied, "%v", credentialError)
-		}
-		err := t.callLeader(ctx, leaderContext, t.pool, address, methodExecute, request, result)
-		isOutcomeKnown = isOutcomeKnown && rpc.GetCode(err) != rpc.Unavailable
-		return err
+		return t.router.SendWithExpiry(address, func(stamp route.Stamp) error {
+			if credentialError = checkCredential(ctx, command); credentialError != nil {
+				return rpc.Errorf(rpc.PermissionDenied, "%v", credentialError)
+			}
+			request.SendUnixNano, request.LifetimeNs = stamp.SendUnixNano, stamp.LifetimeNs
+			encodedRequest, err := request.MarshalVT()
+			if err == nil {
+				err = t.callLeader(ctx, leaderContext, t.pool, address, methodExecute, encodedRequest, result)
+			}
+			isOutcomeKnown = isOutcomeKnown && rpc.GetCode(err) != rpc.Unavailable
+			return err
+		})
 	})
-	if (rpc.GetCode(err) == rpc.Overloaded || credentialError != nil) && !isOutcomeKnown {
-		// A refusal would promise that nothing changed, but an earlier attempt may have been applied.
-		return nil, rpc.Errorf(rpc.Unavailable, "the outcome is unknown, and the retry was refused: %v", err)
+	switch {
+	case isOutcomeKnown || rpc.IsUnavailable(err):
+	case err != nil:
+		return nil, route.NewUnknownOutcomeError(err)
+	case result.Refusal != nil && !result.Refusal.IsRecorded:
+		return result, errIndefiniteRefusal
 	}
 	return result, cmp.Or(credentialError, convertOverload(err))
 }

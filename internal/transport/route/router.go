@@ -51,6 +51,8 @@ type Router struct {
 	pool         *rpc.Pool
 	listReplicas func(group uint32) []string
 	relays       atomic.Pointer[map[string]string]
+	// clockOffsets maps an address to the time.Duration by which its wall clock is ahead, once it has refused a Stamp.
+	clockOffsets sync.Map
 
 	mutex   sync.Mutex
 	targets map[uint32]*target
@@ -113,15 +115,19 @@ func (r *Router) Call(ctx context.Context, group uint32, method rpc.Method, requ
 func (r *Router) Poll(ctx context.Context, group uint32, holdTime time.Duration,
 	method rpc.Method, request rpc.Marshaler, response rpc.Unmarshaler) error {
 	return r.runAttempts(ctx, group, holdTime, mergeContext(ctx, func(ctx context.Context, address string) error {
-		if fault.IsMethodBlocked(uint32(method)) {
-			return rpc.Errorf(rpc.Unavailable, "an injected fault blocks method %d", method)
-		}
-		address, method, request, err := r.routeMessage(address, method, request)
-		if err != nil {
-			return err
-		}
-		return r.pool.Call(ctx, address, method, request, response)
+		return r.callAddress(ctx, address, method, request, response)
 	}))
+}
+
+func (r *Router) callAddress(ctx context.Context, address string, method rpc.Method, request rpc.Marshaler, response rpc.Unmarshaler) error {
+	if fault.IsMethodBlocked(uint32(method)) {
+		return rpc.Errorf(rpc.Unavailable, "an injected fault blocks method %d", method)
+	}
+	address, method, request, err := r.routeMessage(address, method, request)
+	if err != nil {
+		return err
+	}
+	return r.pool.Call(ctx, address, method, request, response)
 }
 
 // Do calls attempt with the address of the leader of group. It repeats the call after the codes

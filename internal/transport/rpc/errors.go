@@ -25,6 +25,10 @@ const (
 	FailedPrecondition Code = "failed_precondition"
 	DiskFull           Code = "disk_full"
 	Internal           Code = "internal"
+	// Expired refuses a request that has arrived too late. Hint has the receiver's time in Unix nanoseconds.
+	Expired Code = "expired"
+	// StaleBase refuses a request whose base version is not the current one, which is in Hint.
+	StaleBase Code = "stale_base"
 )
 
 // Error is a failure that keeps its code across a connection.

@@ -35,13 +35,13 @@ func NewClient(runtime *node.Runtime, nodeAgent *agent.Client) *Client {
 // The audit log receives events if and only if the change is committed, as in SetDraining and RemoveNode.
 func (c *Client) UpdateSettings(ctx context.Context, values map[string]string, events ...*accounts.AuditEvent) error {
 	update := &controlpb.MapUpdate_Settings{Settings: &controlpb.SettingsUpdate{Values: values}}
-	return c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+	return c.agent.UpdateMapForOperator(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // SetDraining starts or cancels the move of a node's partitions and groups to other nodes.
 func (c *Client) SetDraining(ctx context.Context, nodeID string, isDraining bool, events ...*accounts.AuditEvent) error {
 	update := &controlpb.MapUpdate_Drain{Drain: &controlpb.DrainUpdate{NodeId: nodeID, IsDraining: isDraining}}
-	return c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+	return c.agent.UpdateMapForOperator(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // RemoveNode declares a node destroyed. A node that is up must be drained first. Without force, a
@@ -58,7 +58,7 @@ func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool, even
 		return err
 	}
 	update := &controlpb.MapUpdate_Remove{Remove: &controlpb.RemoveUpdate{NodeId: nodeID, Force: force}}
-	return c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+	return c.agent.UpdateMapForOperator(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // StartNewHistory changes the history ID, suspends GC and returns the new ID. It returns once every
@@ -94,5 +94,5 @@ func (c *Client) WaitForGateways(ctx context.Context, expected *clustermap.Map) 
 // ImportNode lets a removed storage node register again as a draining node, so that the members
 // copy the blocks on its disk.
 func (c *Client) ImportNode(ctx context.Context, nodeID string, events ...*accounts.AuditEvent) error {
-	return c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_ImportNodeId{ImportNodeId: nodeID}}, events...)
+	return c.agent.UpdateMapForOperator(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_ImportNodeId{ImportNodeId: nodeID}}, events...)
 }

@@ -16,7 +16,7 @@ func (c accountsControl) RefreshFrom(ctx context.Context, address string) error 
 
 func (c accountsControl) Execute(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
 	receipt := &controlpb.Receipt{}
-	return receipt, c.sendUserCommand(ctx, command, receipt)
+	return receipt, hideIndefiniteRefusal(c.sendUserCommand(ctx, command, receipt))
 }
 
 func (c accountsControl) SurveyLeaders(ctx context.Context) func(group uint32) *controlpb.ReplicaStatus {

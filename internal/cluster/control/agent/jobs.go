@@ -29,5 +29,6 @@ func (c *Client) UpdateJob(ctx context.Context, job *control.Job, event *account
 // changeJob needs no request ID, because a repetition has no further effect.
 func (c *Client) changeJob(ctx context.Context, command *controlpb.Command) error {
 	command.UnixMs = c.Clock.Now().UnixMilli()
-	return c.sendUserCommand(ctx, command, &controlpb.Receipt{})
+	_, err := c.sendUserCommand(ctx, command, &controlpb.Receipt{})
+	return err
 }

@@ -2385,8 +2385,11 @@ type Command struct {
 	// Added in version 4.
 	ChangeGroup      *GroupChange   `protobuf:"bytes,160,opt,name=change_group,json=changeGroup,proto3" json:"change_group,omitempty"`
 	RecordDeviceUses *DeviceUseList `protobuf:"bytes,161,opt,name=record_device_uses,json=recordDeviceUses,proto3" json:"record_device_uses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Added in version 5: the fields of a route.Stamp. The leader checks and clears them.
+	SendUnixNano  int64 `protobuf:"fixed64,230,opt,name=send_unix_nano,json=sendUnixNano,proto3" json:"send_unix_nano,omitempty"`
+	LifetimeNs    int64 `protobuf:"varint,231,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -2599,6 +2602,20 @@ func (x *Command) GetRecordDeviceUses() *DeviceUseList {
 		return x.RecordDeviceUses
 	}
 	return nil
+}
+
+func (x *Command) GetSendUnixNano() int64 {
+	if x != nil {
+		return x.SendUnixNano
+	}
+	return 0
+}
+
+func (x *Command) GetLifetimeNs() int64 {
+	if x != nil {
+		return x.LifetimeNs
+	}
+	return 0
 }
 
 // NamespaceReservation counts a new namespace against the limit of its creator.
@@ -3929,7 +3946,12 @@ type MapUpdate struct {
 	// Accompanies new_history_id.
 	ObservedCounters *HistoryCounters `protobuf:"bytes,61,opt,name=observed_counters,json=observedCounters,proto3" json:"observed_counters,omitempty"`
 	// Appended in the Raft entry of the update, unless the update is refused.
-	AuditEvents   []*AuditEvent `protobuf:"bytes,7,rep,name=audit_events,json=auditEvents,proto3" json:"audit_events,omitempty"`
+	AuditEvents []*AuditEvent `protobuf:"bytes,7,rep,name=audit_events,json=auditEvents,proto3" json:"audit_events,omitempty"`
+	// If set, the update is refused once the leader has received another update of an operator. The refusal names the current version.
+	BaseAdministrationVersion *uint64 `protobuf:"varint,229,opt,name=base_administration_version,json=baseAdministrationVersion,proto3,oneof" json:"base_administration_version,omitempty"`
+	// The fields of a route.Stamp.
+	SendUnixNano  int64 `protobuf:"fixed64,230,opt,name=send_unix_nano,json=sendUnixNano,proto3" json:"send_unix_nano,omitempty"`
+	LifetimeNs    int64 `protobuf:"varint,231,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4175,6 +4197,27 @@ func (x *MapUpdate) GetAuditEvents() []*AuditEvent {
 		return x.AuditEvents
 	}
 	return nil
+}
+
+func (x *MapUpdate) GetBaseAdministrationVersion() uint64 {
+	if x != nil && x.BaseAdministrationVersion != nil {
+		return *x.BaseAdministrationVersion
+	}
+	return 0
+}
+
+func (x *MapUpdate) GetSendUnixNano() int64 {
+	if x != nil {
+		return x.SendUnixNano
+	}
+	return 0
+}
+
+func (x *MapUpdate) GetLifetimeNs() int64 {
+	if x != nil {
+		return x.LifetimeNs
+	}
+	return 0
 }
 
 type isMapUpdate_Update interface {
@@ -5440,7 +5483,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\b \x01(\fR\x02id\"\xfb\v\n" +
+	"\x02id\x18\b \x01(\fR\x02id\"\xc4\f\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x126\n" +
@@ -5473,7 +5516,10 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x13original_revoker_id\x184 \x01(\tR\x11originalRevokerId\x12B\n" +
 	"\rcopied_grants\x18F \x03(\v2\x1d.tessera.control.RevokedGrantR\fcopiedGrants\x12@\n" +
 	"\fchange_group\x18\xa0\x01 \x01(\v2\x1c.tessera.control.GroupChangeR\vchangeGroup\x12M\n" +
-	"\x12record_device_uses\x18\xa1\x01 \x01(\v2\x1e.tessera.control.DeviceUseListR\x10recordDeviceUses\"\x82\x01\n" +
+	"\x12record_device_uses\x18\xa1\x01 \x01(\v2\x1e.tessera.control.DeviceUseListR\x10recordDeviceUses\x12%\n" +
+	"\x0esend_unix_nano\x18\xe6\x01 \x01(\x10R\fsendUnixNano\x12 \n" +
+	"\vlifetime_ns\x18\xe7\x01 \x01(\x03R\n" +
+	"lifetimeNs\"\x82\x01\n" +
 	"\x14NamespaceReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x1b\n" +
@@ -5591,8 +5637,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xc4\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xf3\v\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -5623,8 +5668,13 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0fchild_placement\x18` \x01(\v2\x16.tessera.control.GroupR\x0echildPlacement\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
-	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
-	"\x06update\"}\n" +
+	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEvents\x12D\n" +
+	"\x1bbase_administration_version\x18\xe5\x01 \x01(\x04H\x01R\x19baseAdministrationVersion\x88\x01\x01\x12%\n" +
+	"\x0esend_unix_nano\x18\xe6\x01 \x01(\x10R\fsendUnixNano\x12 \n" +
+	"\vlifetime_ns\x18\xe7\x01 \x01(\x03R\n" +
+	"lifetimeNsB\b\n" +
+	"\x06updateB\x1e\n" +
+	"\x1c_base_administration_version\"}\n" +
 	"\tGroupMove\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12.\n" +
 	"\x06former\x18\x02 \x01(\v2\x16.tessera.control.GroupR\x06former\x12*\n" +

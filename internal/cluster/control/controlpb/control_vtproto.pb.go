@@ -2231,6 +2231,21 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LifetimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifetimeNs))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.SendUnixNano != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendUnixNano))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.RecordDeviceUses != nil {
 		size, err := m.RecordDeviceUses.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3715,6 +3730,28 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.LifetimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifetimeNs))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.SendUnixNano != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendUnixNano))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb1
+	}
+	if m.BaseAdministrationVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BaseAdministrationVersion))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ChildPlacement != nil {
 		size, err := m.ChildPlacement.MarshalToSizedBufferVT(dAtA[:i])
@@ -6040,6 +6077,12 @@ func (m *Command) SizeVT() (n int) {
 		l = m.RecordDeviceUses.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SendUnixNano != 0 {
+		n += 10
+	}
+	if m.LifetimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LifetimeNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6522,6 +6565,15 @@ func (m *MapUpdate) SizeVT() (n int) {
 	if m.ChildPlacement != nil {
 		l = m.ChildPlacement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BaseAdministrationVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BaseAdministrationVersion))
+	}
+	if m.SendUnixNano != 0 {
+		n += 10
+	}
+	if m.LifetimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LifetimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13895,6 +13947,35 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendUnixNano", wireType)
+			}
+			m.SendUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeNs", wireType)
+			}
+			m.LifetimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17597,6 +17678,55 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 229:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseAdministrationVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BaseAdministrationVersion = &v
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendUnixNano", wireType)
+			}
+			m.SendUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeNs", wireType)
+			}
+			m.LifetimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26962,6 +27092,35 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendUnixNano", wireType)
+			}
+			m.SendUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeNs", wireType)
+			}
+			m.LifetimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30733,6 +30892,55 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 229:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseAdministrationVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BaseAdministrationVersion = &v
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendUnixNano", wireType)
+			}
+			m.SendUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeNs", wireType)
+			}
+			m.LifetimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

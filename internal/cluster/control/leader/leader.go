@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -41,6 +42,8 @@ type leader struct {
 	detector *detector
 	// recoveryEpoch is constant during a term.
 	recoveryEpoch uint64
+	// administrationVersion starts at a random number in each term. Only edits use it.
+	administrationVersion uint64
 
 	// These times are ages of the detector.
 	planTime, sampleTime time.Duration
@@ -61,7 +64,8 @@ type edit struct {
 
 func newLeader(term context.Context, service *Service, recoveryEpoch uint64) *leader {
 	return &leader{
-		service: service, term: term, detector: newDetector(), recoveryEpoch: recoveryEpoch,
+		administrationVersion: rand.Uint64()>>1 + 1,
+		service:               service, term: term, detector: newDetector(), recoveryEpoch: recoveryEpoch,
 		edits: make(chan *edit, maxQueuedEdits), reports: make(chan *edit, maxQueuedEdits),
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/transport/route"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -231,6 +232,10 @@ func (s *Service) executeUserCommand(ctx context.Context, command *controlpb.Com
 	if command.MapDelta != nil || command.DeltaFragment != nil {
 		return nil, rpc.Errorf(rpc.PermissionDenied, "method %d does not accept map_delta or delta_fragment", control.MethodExecuteUserCommand)
 	}
+	if err := (route.Stamp{SendUnixNano: command.SendUnixNano, LifetimeNs: command.LifetimeNs}).CheckArrival(); err != nil {
+		return nil, err
+	}
+	command.SendUnixNano, command.LifetimeNs = 0, 0
 	return s.executeCommand(ctx, command)
 }
 
@@ -262,6 +267,9 @@ func (s *Service) updateMap(ctx context.Context, update *controlpb.MapUpdate) (*
 	if err := s.authorizeMapUpdate(ctx, update); err != nil {
 		return nil, err
 	}
+	if err := (route.Stamp{SendUnixNano: update.SendUnixNano, LifetimeNs: update.LifetimeNs}).CheckArrival(); err != nil {
+		return nil, err
+	}
 	current, err := s.getLeader()
 	if err != nil {
 		return nil, err
@@ -270,7 +278,12 @@ func (s *Service) updateMap(ctx context.Context, update *controlpb.MapUpdate) (*
 	if update.GetReports() != nil {
 		queue = current.reports
 	}
-	return &controlpb.Empty{}, current.submitEdit(ctx, queue, func(next *mapedit.Builder) error { return next.ApplyUpdate(update) }, update.AuditEvents...)
+	return &controlpb.Empty{}, current.submitEdit(ctx, queue, func(next *mapedit.Builder) error {
+		if err := current.checkAdministrationVersion(update); err != nil {
+			return err
+		}
+		return next.ApplyUpdate(update)
+	}, update.AuditEvents...)
 }
 
 // ListNodeReports returns the latest heartbeat of each node. It fails unless this node leads the group.

@@ -1868,6 +1868,7 @@ type Refusal struct {
 	FileIds          []uint64               `protobuf:"varint,8,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
 	RecordedChunking *Chunking              `protobuf:"bytes,9,opt,name=recorded_chunking,json=recordedChunking,proto3" json:"recorded_chunking,omitempty"` // For a reused idempotency key.
 	Children         []*ChildRecord         `protobuf:"bytes,90,rep,name=children,proto3" json:"children,omitempty"`                                        // All of the shard's, for CodeWrongOwner and CodeStaleCoverage.
+	IsRecorded       bool                   `protobuf:"varint,230,opt,name=is_recorded,json=isRecorded,proto3" json:"is_recorded,omitempty"`                // Every other attempt of the command gets a refusal too. It is not stored.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1970,6 +1971,13 @@ func (x *Refusal) GetChildren() []*ChildRecord {
 		return x.Children
 	}
 	return nil
+}
+
+func (x *Refusal) GetIsRecorded() bool {
+	if x != nil {
+		return x.IsRecorded
+	}
+	return false
 }
 
 // IdempotencyRecord is the stored outcome of a command.
@@ -2199,7 +2207,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x04path\x18\b \x01(\tR\x04path\x12;\n" +
 	"\fremoved_join\x18\t \x01(\v2\x18.tessera.journal.v1.JoinR\vremovedJoin\x12B\n" +
 	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\x12)\n" +
-	"\x10expiry_unix_nano\x18\xa0\x01 \x01(\x10R\x0eexpiryUnixNano\"\xd9\x03\n" +
+	"\x10expiry_unix_nano\x18\xa0\x01 \x01(\x10R\x0eexpiryUnixNano\"\xfb\x03\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12.\n" +
@@ -2210,7 +2218,9 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x04lock\x18\a \x01(\v2\x18.tessera.journal.v1.LockR\x04lock\x12\x19\n" +
 	"\bfile_ids\x18\b \x03(\x04R\afileIds\x12I\n" +
 	"\x11recorded_chunking\x18\t \x01(\v2\x1c.tessera.journal.v1.ChunkingR\x10recordedChunking\x12;\n" +
-	"\bchildren\x18Z \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\bchildrenB\x13\n" +
+	"\bchildren\x18Z \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\bchildren\x12 \n" +
+	"\vis_recorded\x18\xe6\x01 \x01(\bR\n" +
+	"isRecordedB\x13\n" +
 	"\x11_current_revisionB\x12\n" +
 	"\x10_operation_index\"\xa8\x01\n" +
 	"\x11IdempotencyRecord\x12%\n" +

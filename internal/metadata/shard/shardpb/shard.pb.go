@@ -32,8 +32,11 @@ type ExecuteRequest struct {
 	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // That of the sender's map, which may be ahead of the leader's.
 	WorkClass      uint32                 `protobuf:"varint,6,opt,name=work_class,json=workClass,proto3" json:"work_class,omitempty"`                // A workclass.Class.
 	IsCommit       bool                   `protobuf:"varint,7,opt,name=is_commit,json=isCommit,proto3" json:"is_commit,omitempty"`                   // Makes the command wait for the deliveries of its namespace.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The fields of a route.Stamp.
+	SendUnixNano  int64 `protobuf:"fixed64,8,opt,name=send_unix_nano,json=sendUnixNano,proto3" json:"send_unix_nano,omitempty"`
+	LifetimeNs    int64 `protobuf:"varint,9,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecuteRequest) Reset() {
@@ -113,6 +116,20 @@ func (x *ExecuteRequest) GetIsCommit() bool {
 		return x.IsCommit
 	}
 	return false
+}
+
+func (x *ExecuteRequest) GetSendUnixNano() int64 {
+	if x != nil {
+		return x.SendUnixNano
+	}
+	return 0
+}
+
+func (x *ExecuteRequest) GetLifetimeNs() int64 {
+	if x != nil {
+		return x.LifetimeNs
+	}
+	return 0
 }
 
 // QueryRequest is answered with a tessera.journal.v1.Answer.
@@ -982,7 +999,7 @@ var File_internal_metadata_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/shard/shardpb/shard.proto\x12\x10tessera.shard.v1\x1a/internal/metadata/journal/journalpb/query.proto\x1a/internal/metadata/journal/journalpb/split.proto\"\xd7\x01\n" +
+	"+internal/metadata/shard/shardpb/shard.proto\x12\x10tessera.shard.v1\x1a/internal/metadata/journal/journalpb/query.proto\x1a/internal/metadata/journal/journalpb/split.proto\"\x9e\x02\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -991,7 +1008,10 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12\x1d\n" +
 	"\n" +
 	"work_class\x18\x06 \x01(\rR\tworkClass\x12\x1b\n" +
-	"\tis_commit\x18\a \x01(\bR\bisCommit\"~\n" +
+	"\tis_commit\x18\a \x01(\bR\bisCommit\x12$\n" +
+	"\x0esend_unix_nano\x18\b \x01(\x10R\fsendUnixNano\x12\x1f\n" +
+	"\vlifetime_ns\x18\t \x01(\x03R\n" +
+	"lifetimeNs\"~\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12/\n" +
 	"\x05query\x18\x02 \x01(\v2\x19.tessera.journal.v1.QueryR\x05query\x12'\n" +

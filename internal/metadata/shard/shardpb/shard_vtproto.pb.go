@@ -52,6 +52,17 @@ func (m *ExecuteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LifetimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifetimeNs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.SendUnixNano != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendUnixNano))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.IsCommit {
 		i--
 		if m.IsCommit {
@@ -913,6 +924,12 @@ func (m *ExecuteRequest) SizeVT() (n int) {
 	if m.IsCommit {
 		n += 2
 	}
+	if m.SendUnixNano != 0 {
+		n += 9
+	}
+	if m.LifetimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LifetimeNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1400,6 +1417,35 @@ func (m *ExecuteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCommit = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendUnixNano", wireType)
+			}
+			m.SendUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeNs", wireType)
+			}
+			m.LifetimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3527,6 +3573,35 @@ func (m *ExecuteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsCommit = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendUnixNano", wireType)
+			}
+			m.SendUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeNs", wireType)
+			}
+			m.LifetimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LifetimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
