@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -50,6 +51,12 @@ func newServiceTransport(inner *http.Transport) serviceTransport {
 }
 
 func (t serviceTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body != nil && request.Body != http.NoBody {
+		body := &releasableBody{ReadCloser: request.Body}
+		defer body.release()
+		request = request.WithContext(request.Context())
+		request.Body = body
+	}
 	response, err := t.inner.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -59,6 +66,28 @@ func (t serviceTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, fmt.Errorf("the response with status %d is not the S3 service's: %w", response.StatusCode, err)
 	}
 	return response, nil
+}
+
+// releasableBody ends the reads of http.Transport, which can outlast RoundTrip, before the library rewinds the body for a retry.
+type releasableBody struct {
+	io.ReadCloser
+	mutex      sync.Mutex
+	isReleased bool
+}
+
+func (b *releasableBody) Read(buffer []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isReleased {
+		return 0, io.EOF // The transport fails the request if bytes are missing.
+	}
+	return b.ReadCloser.Read(buffer)
+}
+
+func (b *releasableBody) release() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isReleased = true
 }
 
 func checkResponse(request *http.Request, response *http.Response) error {
