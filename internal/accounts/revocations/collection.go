@@ -133,7 +133,7 @@ func (c *collection) waitForQuorum(ctx context.Context) error {
 		}
 		if time.Now().After(warningTime) {
 			warningTime = time.Now().Add(time.Minute)
-			c.log.logger.Warn("a new history is not served, and no backup finishes, until more storage nodes have sent their revocations", "silent_domain_count", domainCount)
+			c.log.logger.Warn("the new history is not served, or a backup does not finish, until more storage nodes have sent their revocations", "silent_domain_count", domainCount)
 		}
 		if err := wait.Sleep(ctx, collectionPollInterval); err != nil {
 			return err
