@@ -150,6 +150,13 @@ func (c *groupChange) addMemberOperation(step operation) error {
 	if step.subName != "" || !isList && !removesAll {
 		return api.NewProblem(api.CodeInvalidRequest, `op %q of members needs a list as its value, or for a removal the path members[value eq "ID"]`, step.op)
 	}
+	var err error
+	if slices.ContainsFunc(elements, func(element any) bool { return getElementValue(element) == "" }) {
+		err = api.NewProblem(api.CodeInvalidRequest, `op %q of members has an element without the ID of a user in "value"`, step.op)
+		if step.op == scim.PatchOperationReplace { // It would remove the member that the element was meant to keep.
+			return err
+		}
+	}
 	if removesAll || step.op == scim.PatchOperationReplace {
 		c.removesOthers, c.isMemberByName = true, nil
 	}
@@ -159,7 +166,7 @@ func (c *groupChange) addMemberOperation(step operation) error {
 	for _, element := range elements {
 		c.isMemberByName[parseUserID(getElementValue(element))] = !step.isRemoval()
 	}
-	return nil
+	return err
 }
 
 // listUsers returns the existing users that change adds or, without isMember, removes. An unknown addition is an error.
@@ -176,10 +183,11 @@ func (s groupStore) listUsers(change groupChange, isMember bool) (names []string
 	return names, nil
 }
 
-func (s groupStore) applyChange(ctx context.Context, id string, change groupChange) error {
+// removeMembers applies the removals of change, and returns the group as it was before.
+func (s groupStore) removeMembers(ctx context.Context, id string, change groupChange) (*accounts.Group, error) {
 	group, err := s.findGroup(ctx, id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	groupID := api.GroupID(group.Id)
 	removed, _ := s.listUsers(change, false)
@@ -192,9 +200,16 @@ func (s groupStore) applyChange(ctx context.Context, id string, change groupChan
 	if err == nil && (len(removed) > 0 || change.removesOthers) { // An earlier request may have failed before its confirmation.
 		err = s.ConfirmRevocation(ctx, accounts.Revocation{})
 	}
+	s.hasAppliedRemovals = err == nil
+	return group, err
+}
+
+func (s groupStore) applyChange(ctx context.Context, id string, change groupChange) error {
+	group, err := s.removeMembers(ctx, id, change)
 	if err != nil {
 		return err
 	}
+	groupID := api.GroupID(group.Id)
 	added, err := s.listUsers(change, true)
 	if err == nil && (change.name != nil && *change.name != group.Name || change.externalID != nil && *change.externalID != group.ExternalId) {
 		err = s.Accounts.UpdateGroup(ctx, s.Actor, groupID, change.name, change.externalID)

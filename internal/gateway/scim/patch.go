@@ -2,7 +2,6 @@ package scim
 
 import (
 	"cmp"
-	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -24,55 +23,11 @@ type operation struct {
 
 func (o *operation) isRemoval() bool { return o.op == scim.PatchOperationRemove }
 
-type patchRequest struct {
-	Schemas    []string
-	Operations []patchStep
-}
-
-type patchStep struct {
-	Op, Path string
-	Value    any
-}
-
-// normalizePatch gives each operation of body a path, and omits those on attributes that are not stored. The library
-// would refuse the whole request for one of them, such as Entra ID's "manager", which is a string instead of an object.
-func normalizePatch(body []byte) []byte {
-	var request patchRequest
-	if json.Unmarshal(body, &request) != nil || len(request.Operations) == 0 {
-		return body // The library reports the error.
-	}
-	steps := []patchStep{{Op: scim.PatchOperationAdd, Value: struct{}{}}} // The library needs one operation.
-	for _, step := range request.Operations {
-		steps = appendStoredSteps(steps, step)
-	}
-	encoded, _ := json.Marshal(patchRequest{request.Schemas, steps}) // The values were decoded from JSON.
-	return encoded
-}
-
-func appendStoredSteps(steps []patchStep, step patchStep) []patchStep {
-	path := step.Path
-	for _, uri := range []string{schema.UserSchema, schema.GroupSchema} {
-		path = strings.TrimPrefix(strings.TrimPrefix(path, uri), ":")
-	}
-	if values, isObject := step.Value.(map[string]any); isObject && path == "" {
-		for _, key := range slices.Sorted(maps.Keys(values)) {
-			steps = appendStoredSteps(steps, patchStep{step.Op, key, values[key]})
-		}
-		return steps
-	}
-	name := path[:strings.IndexAny(path+".", ".[")]
-	_, isOfUser := userSchema.Attributes.ContainsAttribute(name)
-	_, isOfGroup := groupSchema.Attributes.ContainsAttribute(name)
-	if path == "" || isOfUser || isOfGroup || strings.EqualFold(name, schema.CommonAttributeExternalID) {
-		steps = append(steps, patchStep{step.Op, path, step.Value})
-	}
-	return steps
-}
-
 func convertOperations(steps []scim.PatchOperation) (operations []operation) {
 	for _, step := range steps {
 		if path := step.Path; path != nil {
 			subName := cmp.Or(path.AttributePath.SubAttributeName(), path.SubAttributeName())
+			unescapeStrings(path.ValueExpression)
 			operations = append(operations, operation{step.Op, path.AttributePath.AttributeName, subName, path.ValueExpression, step.Value})
 		}
 	}
@@ -116,7 +71,12 @@ func patchObject(value any, step operation) map[string]any {
 
 func getElementValue(element any) string {
 	object, _ := element.(map[string]any)
-	return getText(object, "value")
+	for name := range object {
+		if strings.EqualFold(name, "value") {
+			return getText(object, name)
+		}
+	}
+	return ""
 }
 
 func patchElements(elements []any, step operation, attribute schema.CoreAttribute) (patched []any) {

@@ -38,7 +38,7 @@ func FuzzUserPatch(f *testing.F) {
 			{Endpoint: "/Users", Schema: userSchema, Handler: resourceHandler{&Request{}, patchOnlyStore{attributes: attributes}}},
 		}})
 		require.NoError(t, err)
-		body := normalizePatch([]byte(`{"schemas":["urn:ietf:params:scim:api:messages:2.0:PatchOp"],"Operations":[` + operations + `]}`))
+		body, _, _ := normalizePatch([]byte(`{"schemas":["urn:ietf:params:scim:api:messages:2.0:PatchOp"],"Operations":[` + operations + `]}`))
 		server.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPatch, "/Users/1", strings.NewReader(string(body))))
 		attributes["schemas"], attributes["userName"] = []any{userSchema.ID}, "ana"
 		_, invalid := userSchema.Validate(attributes)

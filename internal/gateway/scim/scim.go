@@ -1,13 +1,17 @@
 // Package scim serves SCIM 2.0 (RFC 7643, RFC 7644) on the accounts of the cluster. The library
 // github.com/elimity-com/scim routes, parses and validates requests. The caller authenticates an administrator.
 //
-// Invariant: a request first applies what removes access, so that no other part of it can prevent that.
+// Invariant: what removes access is applied before the response, so that no other part of a request can prevent
+// that. The stores apply it first, and applyRemovals applies it for a request that is invalid.
 package scim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -55,6 +59,8 @@ type Request struct {
 
 	// temporaryError replaces the response of the library, which has no status 429 or 503.
 	temporaryError error
+	// hasAppliedRemovals is set once a store has ended the access that the request removes.
+	hasAppliedRemovals bool
 }
 
 // Serve writes the response to request, whose body has been read, or returns an error after which the client should retry.
@@ -66,25 +72,45 @@ func (r *Request) Serve(writer http.ResponseWriter, request *http.Request, body 
 	if err != nil {
 		return err
 	}
-	if request.Method == http.MethodPatch {
-		body = normalizePatch(body)
-	}
 	request = request.Clone(request.Context())
-	query := request.URL.Query()
-	query.Set("filter", rewriteEntraFilter(query.Get("filter")))
-	request.Body, request.URL.RawQuery = io.NopCloser(bytes.NewReader(body)), query.Encode()
 	request.URL.Path = strings.TrimSuffix(strings.TrimPrefix(request.URL.Path, Prefix), "/")
-	server.ServeHTTP(responseWriter{writer, r}, request)
+	query := request.URL.Query()
+	filterText, filterError := normalizeFilter(query.Get("filter"))
+	body, steps, bodyError := normalizeBody(request.Method, body)
+	writer = responseWriter{writer, r, func() {
+		if request.Method != http.MethodPost && len(steps) > 0 && !r.hasAppliedRemovals {
+			_ = r.convertFailure(request, r.applyRemovals(request.Context(), request.URL.Path, steps)) // It sets temporaryError.
+		}
+	}}
+	if err := cmp.Or(bodyError, filterError); err != nil {
+		refusal := scimerrors.CheckScimError(err, request.Method)
+		writer.Header().Set("Content-Type", "application/scim+json")
+		writer.WriteHeader(refusal.Status)
+		_ = json.NewEncoder(writer).Encode(refusal) // It fails only if the client has disconnected.
+		return r.temporaryError
+	}
+	query.Set("filter", filterText)
+	request.Body, request.URL.RawQuery = io.NopCloser(bytes.NewReader(body)), query.Encode()
+	server.ServeHTTP(writer, request)
 	return r.temporaryError
+}
+
+func newRefusal(scimType scimerrors.ScimType, format string, arguments ...any) error {
+	return scimerrors.ScimError{Status: http.StatusBadRequest, ScimType: scimType, Detail: fmt.Sprintf(format, arguments...)}
 }
 
 // responseWriter discards the response once the request has a temporaryError.
 type responseWriter struct {
 	http.ResponseWriter
 	request *Request
+	// handleInvalidRequest runs before status 400 is written.
+	handleInvalidRequest func()
 }
 
 func (w responseWriter) WriteHeader(status int) {
+	if status == http.StatusBadRequest {
+		w.handleInvalidRequest()
+	}
 	if w.request.temporaryError == nil {
 		w.ResponseWriter.WriteHeader(status)
 	}

@@ -1,6 +1,7 @@
 package scim
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -113,7 +114,15 @@ func (s userStore) listResources(ctx context.Context, parameters scim.ListReques
 // createResource gives a deleted account back only to the same externalId, because a provider may reuse the name for another person.
 func (s userStore) createResource(ctx context.Context, attributes scim.ResourceAttributes) (scim.Resource, error) {
 	profile, externalID := newProfile(attributes), getText(attributes, "externalId")
-	err := s.Accounts.CreateProvisionedUser(ctx, s.Actor, externalID, profile, attributes["active"] == false)
+	former, err := s.findFormerUser(ctx, externalID, profile.SignInName)
+	if err != nil {
+		return scim.Resource{}, err
+	}
+	if former != nil {
+		attributes["active"] = attributes["active"] != false
+		return s.updateUser(ctx, former, func(scim.ResourceAttributes) scim.ResourceAttributes { return attributes })
+	}
+	err = s.Accounts.CreateProvisionedUser(ctx, s.Actor, externalID, profile, attributes["active"] == false)
 	if err == nil {
 		return s.getResource(ctx, formatUserID(profile.SignInName))
 	}
@@ -121,17 +130,30 @@ func (s userStore) createResource(ctx context.Context, attributes scim.ResourceA
 		return scim.Resource{}, err
 	}
 	namesakes, findError := s.Accounts.FindUsers(ctx, accounts.NewSignInKey(profile.SignInName))
-	switch {
-	case findError != nil:
-		return scim.Resource{}, findError
-	case len(namesakes) != 1 || !isDeleted(namesakes[0]):
-		return scim.Resource{}, err
-	case externalID == "" || namesakes[0].ExternalId != externalID:
-		return scim.Resource{}, api.NewProblem(api.CodeAlreadyExists,
-			`the name belongs to the deleted user %q with another externalId; if this is the same person, run "tessera user enable"`, namesakes[0].Name)
+	if findError != nil || len(namesakes) != 1 || !isDeleted(namesakes[0]) {
+		return scim.Resource{}, cmp.Or(findError, err)
 	}
-	attributes["active"] = attributes["active"] != false
-	return s.updateUser(ctx, namesakes[0], func(scim.ResourceAttributes) scim.ResourceAttributes { return attributes })
+	return scim.Resource{}, api.NewProblem(api.CodeAlreadyExists,
+		`the name belongs to the deleted user %q with another externalId; if this is the same person, run "tessera user enable"`, namesakes[0].Name)
+}
+
+// findFormerUser returns the deleted user that has externalID, or nil. Among several, signInName selects one.
+func (s userStore) findFormerUser(ctx context.Context, externalID, signInName string) (*accounts.User, error) {
+	if externalID == "" {
+		return nil, nil
+	}
+	users, err := s.Accounts.FindUsers(ctx, accounts.NewExternalKey(externalID))
+	users = slices.DeleteFunc(users, func(user *accounts.User) bool { return !isDeleted(user) })
+	if err != nil || len(users) == 0 {
+		return nil, err
+	}
+	for _, user := range users {
+		if len(users) == 1 || accounts.NewSignInKey(accounts.GetSignInName(user)) == accounts.NewSignInKey(signInName) {
+			return user, nil
+		}
+	}
+	return nil, api.NewProblem(api.CodeAlreadyExists,
+		`%d deleted users have the externalId %q, among them %q; run "tessera user enable" for the right one`, len(users), externalID, users[0].Name)
 }
 
 func (s userStore) replaceResource(ctx context.Context, id string, attributes scim.ResourceAttributes) (scim.Resource, error) {
@@ -163,6 +185,7 @@ func (s userStore) updateUser(ctx context.Context, user *accounts.User, modify f
 		if err := s.disableUser(ctx, user.Name); err != nil {
 			return scim.Resource{}, err
 		}
+		s.hasAppliedRemovals = true
 	}
 	err := s.updateProfile(ctx, id, func(current *accounts.User) (string, *accounts.Profile) {
 		attributes := modify(convertUser(current).Attributes)
