@@ -109,29 +109,55 @@ func (c *Client) MeasureUsage(ctx context.Context, namespace api.NamespaceID) (a
 }
 
 // TransferNamespace makes user an owner, and then the other owners editors, except for the user of a home namespace.
-// It returns those former owners. It requires an owner or an administrator, and can be repeated after an error.
+// It returns those former owners, a group as "group NAME". It requires an owner or an administrator, and can be repeated after an error.
 func (c *Client) TransferNamespace(ctx context.Context, namespace api.NamespaceID, user string) (formerOwners []string, err error) {
+	if err := c.SetMember(ctx, namespace, user, api.RoleOwner); err != nil {
+		return nil, err
+	}
+	owners, err := c.listOtherOwners(ctx, namespace, user)
+	if err != nil {
+		return nil, err
+	}
+	demotion := api.SetMemberRequest{Role: new(api.RoleEditor), ExpectedRole: api.RoleOwner}
+	for _, owner := range owners {
+		if _, err := callJSON[api.Member](ctx, c, newNamespaceRequest(http.MethodPut, namespace, owner.path, nil), demotion); err != nil {
+			return formerOwners, err
+		}
+		formerOwners = append(formerOwners, owner.name)
+	}
+	return formerOwners, nil
+}
+
+// namespaceOwner is a user or a group. path is that of its membership, relative to the namespace.
+type namespaceOwner struct{ name, path string }
+
+// listOtherOwners returns the owners that a transfer to user demotes. Those that give the caller the role are last, because each demotion needs it.
+func (c *Client) listOtherOwners(ctx context.Context, namespace api.NamespaceID, user string) ([]namespaceOwner, error) {
 	identity, err := c.GetIdentity(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.SetMember(ctx, namespace, user, api.RoleOwner); err != nil {
+	list, err := c.ListMembersAndGroups(ctx, namespace)
+	if err != nil {
 		return nil, err
 	}
-	members, err := c.ListMembers(ctx, namespace)
-	// The caller may need the role for the other changes.
-	if index := slices.IndexFunc(members, func(member api.Member) bool { return member.User == identity.User }); index >= 0 {
-		members[index], members[len(members)-1] = members[len(members)-1], members[index]
-	}
-	for _, member := range members {
-		if member.Role != api.RoleOwner || member.User == "" || member.User == user || api.DeriveHomeNamespaceID(member.User) == namespace {
-			continue
+	ownersByIsCaller := map[bool][]namespaceOwner{}
+	for _, member := range list.Members {
+		if member.Role == api.RoleOwner && member.User != "" && member.User != user && api.DeriveHomeNamespaceID(member.User) != namespace {
+			isCaller := member.User == identity.User
+			ownersByIsCaller[isCaller] = append(ownersByIsCaller[isCaller], namespaceOwner{member.User, "/members/" + member.User})
 		}
-		demotion := api.SetMemberRequest{Role: new(api.RoleEditor), ExpectedRole: api.RoleOwner}
-		if _, err := callJSON[api.Member](ctx, c, newNamespaceRequest(http.MethodPut, namespace, "/members/"+member.User, nil), demotion); err != nil {
-			return formerOwners, err
-		}
-		formerOwners = append(formerOwners, member.User)
 	}
-	return formerOwners, err
+	ownerGroups := slices.DeleteFunc(list.Groups, func(group api.GroupMember) bool { return group.Role != api.RoleOwner })
+	var callerGroups []api.UserGroup
+	if len(ownerGroups) > 0 {
+		if callerGroups, err = c.ListUserGroups(ctx, identity.User); err != nil {
+			return nil, err
+		}
+	}
+	for _, group := range ownerGroups {
+		isCaller := slices.ContainsFunc(callerGroups, func(callerGroup api.UserGroup) bool { return callerGroup.ID == group.ID })
+		ownersByIsCaller[isCaller] = append(ownersByIsCaller[isCaller], namespaceOwner{"group " + group.Name, "/groups/" + group.ID.String()})
+	}
+	return append(ownersByIsCaller[false], ownersByIsCaller[true]...), nil
 }

@@ -116,8 +116,14 @@ func (h namespaceEndpoints) setMember(ctx context.Context, call *call) error {
 	if request.User != "" && request.User != member.User {
 		return api.NewProblem(api.CodeInvalidRequest, "field user is %.300q, but the path has %q", request.User, member.User)
 	}
-	if _, err := h.accounts.GetUser(ctx, member.User); err != nil {
+	user, err := h.accounts.GetUser(ctx, member.User)
+	if err != nil {
 		return err
+	}
+	if user.IsDisabled && request.Role != nil && *request.Role == api.RoleOwner {
+		if err := h.checkNewOwnerIsEnabled(ctx, call, user.Name); err != nil {
+			return err
+		}
 	}
 	if err := h.revokeDormantLinks(ctx, call, member.User); err != nil {
 		return err
@@ -134,6 +140,17 @@ func (h namespaceEndpoints) setMember(ctx context.Context, call *call) error {
 		return err
 	}
 	return call.writeJSON(http.StatusOK, member)
+}
+
+// checkNewOwnerIsEnabled refreshes the account cache, which may predate the enabling of the user.
+func (h namespaceEndpoints) checkNewOwnerIsEnabled(ctx context.Context, call *call, name string) error {
+	if err := h.accounts.RefreshCache(ctx); err != nil || !h.accounts.GetCachedUser(name).GetIsDisabled() {
+		return err
+	}
+	if _, err := h.shards.ListMembersAndGroups(ctx, call.scope); err != nil { // Only members and administrators learn that the user is disabled.
+		return err
+	}
+	return api.NewProblem(api.CodeInvalidState, "user %q is disabled, and so cannot become an owner; enable the user first, or choose another", name)
 }
 
 func (h namespaceEndpoints) removeMember(ctx context.Context, call *call) error {

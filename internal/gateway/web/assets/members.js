@@ -12,7 +12,13 @@ const SECONDS_PER_DAY = 86_400;
 const LIFETIME_DAYS = [1, 7, 30, 90, 365];
 
 const getName = (member) => member.user ?? member.name;
-const getPath = (member) => member.user ? `members/${member.user}` : `groups/${member.id}`;
+export const getMemberPath = (member) => member.user ? `members/${member.user}` : `groups/${member.id}`;
+
+/** Returns those of groups, which are members of a namespace, that user belongs to. */
+export async function selectUserGroups(user, groups) {
+  const userGroups = groups.length ? (await sendRequest('GET', formatURL('/v1/groups', {member: user, limit: 1000}))).groups : [];
+  return groups.filter(({id}) => userGroups.some((group) => group.id === id));
+}
 
 /** The empty value keeps the expiry of member. */
 function createExpiryField(member) {
@@ -28,7 +34,7 @@ export function createMembersView({namespace}) {
     return [...groups, ...members];
   }
   async function updateMember(method, member, body) {
-    await sendRequest(method, formatNamespaceURL(namespace, getPath(member)), body);
+    await sendRequest(method, formatNamespaceURL(namespace, getMemberPath(member)), body);
     if (!member.user || member.user === session.identity.user) dispatchEvent(new Event('route-invalidated')); // The user's own role may have changed.
     else await table.refresh();
   }
@@ -38,7 +44,7 @@ export function createMembersView({namespace}) {
       await updateMember('PUT', member, {role, expected_role: shownRole, lifetime_s: lifetime ? Number(lifetime) : undefined});
     } catch (error) {
       if (error.code !== 'invalid_state') throw error;
-      const current = (await listMembers()).find((listed) => getPath(listed) === getPath(member));
+      const current = (await listMembers()).find((listed) => getMemberPath(listed) === getMemberPath(member));
       throw (current?.role ?? 'none') === shownRole ? error : new Error(explainRefusal(current));
     }
   }
@@ -54,8 +60,7 @@ export function createMembersView({namespace}) {
   async function describeRemoval({user}) {
     if (!user) return 'Its members lose the access that it gives, and the share links that depend on that stop working. Files that they have synced stay on their devices.';
     const {groups = []} = await readNamespace(namespace, 'members');
-    const userGroups = groups.length ? (await sendRequest('GET', formatURL('/v1/groups', {member: user, limit: 1000}))).groups : [];
-    const names = groups.filter(({id}) => userGroups.some((group) => group.id === id)).map(getName);
+    const names = (await selectUserGroups(user, groups)).map(getName);
     return names.length
       ? `Their own membership ends, but they keep access through these groups: ${names.join(', ')}.`
       : 'They lose access, and their share links stop working. Files that they have synced stay on their devices.';
@@ -64,7 +69,7 @@ export function createMembersView({namespace}) {
   const table = createTable({
     headings: ['Member', 'Role', ''],
     load: async () => ({items: await listMembers()}),
-    getID: getPath,
+    getID: getMemberPath,
     renderCells: (member) => [
       member.user ?? createRow(createGroupLink(member), createBadge('Group')),
       LABEL_BY_ROLE[member.role] + (member.expires_at ? ` until ${formatTime(member.expires_at)}` : ''),

@@ -1,9 +1,10 @@
 // The usage of one namespace, and what its owners and administrators can change.
 
-import {readNamespace, sendRequest, session} from './api.js';
+import {formatNamespaceURL, readNamespace, sendRequest, session} from './api.js';
 import {openConfirmation, openForm} from './dialogs.js';
 import {createButton, createElement, createField, createHint, createRow, createSelect, showError} from './dom.js';
 import {formatSize} from './format.js';
+import {getMemberPath, selectUserGroups} from './members.js';
 import {openPurgeForm} from './purge.js';
 
 const BYTES_BY_UNIT = {MB: 1e6, GB: 1e9, TB: 1e12};
@@ -23,14 +24,15 @@ const createUsageMetrics = ({file_count, current_bytes, historical_bytes, total_
 
 /** Mirrors TransferNamespace in the Go SDK. */
 async function transferNamespace(namespace, user) {
-  const setMember = (name, body) => sendRequest('PUT', `/v1/namespaces/${namespace.id}/members/${encodeURIComponent(name)}`, body);
-  await setMember(user, {role: 'owner'});
-  const owners = (await readNamespace(namespace, 'members')).members.filter((member) => member.role === 'owner' && member.user && member.user !== user);
-  const isCaller = (member) => member.user === session.identity.user;
+  const setMember = (path, body) => sendRequest('PUT', formatNamespaceURL(namespace, path), body);
+  await setMember(`members/${user}`, {role: 'owner'});
+  const {members, groups = []} = await readNamespace(namespace, 'members');
+  const staysOwner = (member) => member.user === user || (namespace.home && member.user === namespace.name);
+  const owners = [...members.filter((member) => member.user && !staysOwner(member)), ...groups].filter(({role}) => role === 'owner');
+  const callerGroups = await selectUserGroups(session.identity.user, groups);
+  const isCaller = (member) => member.user === session.identity.user || callerGroups.includes(member);
   // The caller may need the role for the other changes.
-  for (const owner of owners.sort((left, right) => isCaller(left) - isCaller(right))) {
-    if (!(namespace.home && owner.user === namespace.name)) await setMember(owner.user, {role: 'editor', expected_role: 'owner'});
-  }
+  for (const owner of owners.sort((left, right) => isCaller(left) - isCaller(right))) await setMember(getMemberPath(owner), {role: 'editor', expected_role: 'owner'});
 }
 
 function createActions(summary, isOwner, onPurged) {
@@ -43,8 +45,8 @@ function createActions(summary, isOwner, onPurged) {
   const confirmArchiving = () => openConfirmation(`Archive ${summary.name}?`,
     'It becomes read-only for everyone until it is unarchived. Devices keep their unsent changes.', 'Archive', () => update({archived: true}));
   const openTransferForm = () => openForm(`Hand over ${summary.name}`, [
-    createField('New owner', 'user'), createHint('The present owners become editors.'),
-  ], 'Hand over', ({user}) => transferNamespace(summary, user).then(reloadRoute));
+    createField('New owner', 'user'), createHint('The present owners, also groups, become editors.'),
+  ], 'Hand over', ({user}) => transferNamespace(summary, user.trim()).then(reloadRoute));
   const openQuotaForm = () => openForm(`Quota of ${summary.name}`, [
     createField('Size', 'size', {type: 'number', min: 0.001, max: 1e6, step: 'any', required: false, value: summary.quota_bytes / BYTES_BY_UNIT.GB || ''}),
     createElement('label', {}, 'Unit', createSelect({name: 'unit'}, Object.keys(BYTES_BY_UNIT).map((unit) => [unit, unit]), 'GB')),
