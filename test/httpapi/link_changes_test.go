@@ -36,7 +36,7 @@ func TestShareLinkAfterChanges(t *testing.T) {
 		require.Equal(t, []any{"cut"}, listNames(2))
 		require.Empty(t, listNames(1))
 		owner.send("DELETE", prefix+"/files/review/cut", nil, "If-Match", `"1"`).requireStatus(200)
-		require.Equal(t, []any{"copy"}, listNames(2))
+		require.Empty(t, listNames(2))
 	})
 	runCase("a file ID follows a move only within the link", func(_ *testing.T, owner *device, prefix string, link, file object) {
 		url := fmt.Sprint("/v1/shared/", link["token"], "/content?path=cut&file_id=", file["file_id"])

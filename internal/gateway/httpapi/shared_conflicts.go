@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
@@ -30,11 +31,7 @@ func (p *sharedPage) selectListedChildren(ctx context.Context, children []api.Fi
 	}
 	listed := []api.SharedFile{}
 	for _, child := range children {
-		marked, err := p.findMarkedEntry(ctx, child)
-		if err != nil {
-			return nil, err
-		}
-		if isOmitted, err := p.isOmittedCopy(ctx, marked); err != nil {
+		if isOmitted, err := p.isOmitted(ctx, child); err != nil {
 			return nil, err
 		} else if !isOmitted {
 			listed = append(listed, convertSharedFile(child))
@@ -62,19 +59,58 @@ func (p *sharedPage) findMarkedEntry(ctx context.Context, child api.FileInfo) (a
 	if primary := p.byName[primaryName]; primary != nil {
 		return *primary, nil
 	}
-	if p.isComplete {
+	if p.isComplete || primaryName == path.Base(child.Path) {
 		return child, nil
 	}
-	return p.findEntry(ctx, shard.Selector{Path: path.Join(p.call.file.Path, primaryName)})
+	return p.findEntry(ctx, shard.Selector{Path: path.Join(path.Dir(child.Path), primaryName)})
 }
 
-// isOmittedCopy reports whether entry is a conflict copy beside its original. A user who has renamed a copy has kept it.
+// isOmitted reports whether child is an unresolved conflict copy, or a companion of one.
+func (p *sharedPage) isOmitted(ctx context.Context, child api.FileInfo) (bool, error) {
+	marked, err := p.findMarkedEntry(ctx, child)
+	if err != nil {
+		return false, err
+	}
+	return p.isOmittedCopy(ctx, marked)
+}
+
+// checkEntryIsListed fails unless the listings of the link lead from its target to call.file.
+func (h *Handler) checkEntryIsListed(ctx context.Context, call *sharedCall) error {
+	page := sharedPage{call: call, shards: h.shards}
+	for entry := call.file; entry.FileID != call.link.FileID; {
+		isOmitted, err := page.isOmitted(ctx, entry)
+		if isOmitted && err == nil {
+			return accounts.ErrInvalidShareLink
+		}
+		if err != nil || entry.ParentID == call.link.FileID {
+			return err
+		}
+		if entry, err = h.shards.StatFile(ctx, call.scope, shard.Selector{FileID: entry.ParentID, Seq: call.seq}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLastName returns the name that an entry has, or had when it was deleted. It is empty for a purged entry.
+func (p *sharedPage) readLastName(ctx context.Context, fileID api.FileID) (string, error) {
+	history, err := p.shards.ListHistory(ctx, p.call.scope, shard.Selector{FileID: fileID}, shard.Pagination{Limit: 1})
+	if code := api.GetCode(err); code == api.CodeNotFound || code == api.CodePurged {
+		return "", nil
+	} else if err != nil || len(history.Files) == 0 {
+		return "", err
+	}
+	return path.Base(history.Files[0].Path), nil
+}
+
+// isOmittedCopy reports whether entry is a conflict copy that nobody has kept, by renaming or moving it, wherever its original is.
+// A copy with the name of its original, such as an edit of a deleted file, is the only version of that name, and is listed.
 func (p *sharedPage) isOmittedCopy(ctx context.Context, entry api.FileInfo) (bool, error) {
 	if entry.ConflictOf == 0 || entry.ConflictOf == entry.FileID {
 		return false, nil
 	}
-	original, err := p.findEntry(ctx, shard.Selector{FileID: entry.ConflictOf})
-	if err != nil || original.ParentID != entry.ParentID {
+	originalName, err := p.readLastName(ctx, entry.ConflictOf)
+	if err != nil || api.FoldName(originalName) == api.FoldName(path.Base(entry.Path)) {
 		return false, err
 	}
 	history, err := p.shards.ListHistory(ctx, p.call.scope, shard.Selector{FileID: entry.FileID}, shard.Pagination{Limit: maxConflictRevisions})
@@ -84,6 +120,8 @@ func (p *sharedPage) isOmittedCopy(ctx context.Context, entry api.FileInfo) (boo
 	if unmarkedIndex := slices.IndexFunc(history.Files, isUnmarked); unmarkedIndex >= 0 {
 		history.Files, history.NextPageToken = history.Files[:unmarkedIndex], ""
 	}
-	wasRenamed := slices.ContainsFunc(history.Files, func(past api.FileInfo) bool { return path.Base(past.Path) != path.Base(entry.Path) })
-	return !wasRenamed && history.NextPageToken == "", err
+	wasMoved := slices.ContainsFunc(history.Files, func(past api.FileInfo) bool {
+		return path.Base(past.Path) != path.Base(entry.Path) || past.ParentID != entry.ParentID
+	})
+	return !wasMoved && history.NextPageToken == "", err
 }

@@ -106,6 +106,9 @@ func (h *Handler) resolveSharedCall(ctx context.Context, call *call) (*sharedCal
 		if api.GetCode(err) == api.CodeNotFound && fileID != 0 {
 			shared.file, err = h.statDescendant(ctx, call, target, shard.Selector{FileID: api.FileID(fileID), Seq: shared.seq})
 		}
+		if err == nil {
+			err = h.checkEntryIsListed(ctx, shared)
+		}
 	}
 	return shared, err
 }
