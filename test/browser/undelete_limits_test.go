@@ -12,7 +12,8 @@ import (
 )
 
 func TestUndeletionMixesNoVersions(t *testing.T) {
-	p := startFixture(t, localcluster.Options{}).openProject(t, "Versions")
+	f := startFixture(t, localcluster.Options{})
+	p := f.openProject(t, "Versions")
 	p.writeRemoteFile("job/song.logicx/old", 0, "")
 	p.deleteRemoteEntry("job/song.logicx")
 	var revision api.Seq
@@ -26,7 +27,12 @@ func TestUndeletionMixesNoVersions(t *testing.T) {
 	p.moveRemoteFile(p.bob, "job/a.txt", "a.txt", 0)
 	p.openTab("deleted")
 	p.activateControl("Restore job")
-	p.waitForText("Restored job, except")
+	p.waitForText("Another entry is now called job")
+	require.Equal(t, []string{"job/open.db"}, p.listRemotePaths("job"))
+
+	// Only the command line merges into a directory with other files.
+	result := f.RunCLI(f.bob.Token, "restore", "Versions:job")
+	require.Equal(t, 3, result.ExitCode, result.Stderr)
 	require.Equal(t, []string{"job/closed.db", "job/open.db", "job/song.logicx"}, p.listRemotePaths("job"))
 	require.Equal(t, []string{"job/song.logicx/new"}, p.listRemotePaths("job/song.logicx"))
 }

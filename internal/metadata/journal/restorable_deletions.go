@@ -19,10 +19,8 @@ func (f *restorableFilter) findRestorable(deletion *entry) *entry {
 	if root := planner.past.findByID(deletion.FileId); root != nil && root.isDirectory() && planner.planRoot(root, true) == nil && f.isRestored(planner, root) {
 		return nil
 	}
-	if parent := f.current.findByID(deletion.ParentId); parent != nil {
-		return &entry{node: deletion.node, parent: parent}
-	}
-	return deletion
+	located, _ := f.current.followAncestors(deletion)
+	return located
 }
 
 // isRestored reports whether every descendant of root has returned, to any path, or has an equal entry at its destination.

@@ -18,6 +18,8 @@ type undeletionPlanner struct {
 	// isMerge is set if a directory is at the destination of the tree, as after an interrupted undeletion.
 	isMerge         bool
 	destinationByID map[uint64]*undeletionDestination
+	// anchor is the nearest ancestor of the tree that still exists, as it was in the past. It is nil for an undeletion by path.
+	anchor *entry
 }
 
 // undeletionDestination is where a past entry returns.
@@ -86,11 +88,21 @@ func areDirectories(source, occupant *entry) bool {
 	return occupant != nil && occupant.isDirectory() && source.isDirectory()
 }
 
-// planRoot selects the destination as undeleteEntry does.
+// followAncestors returns deleted beneath the current location of its nearest ancestor that exists, and that ancestor as deleted has it.
+func (v *view) followAncestors(deleted *entry) (located, anchor *entry) {
+	if parent := v.findByID(deleted.ParentId); parent != nil {
+		return &entry{node: deleted.node, parent: parent}, deleted.parent
+	}
+	parent, anchor := v.followAncestors(deleted.parent)
+	return &entry{node: deleted.node, parent: parent}, anchor
+}
+
+// planRoot selects the former path of root or, with followsParent, its location beneath the nearest ancestor that exists.
 func (p *undeletionPlanner) planRoot(root *entry, followsParent bool) *refusal {
 	destination := &undeletionDestination{path: root.getPath()}
-	if parent := p.current.findByID(root.ParentId); parent != nil && followsParent {
-		destination.path, destination.isInFormerParent = path.Join(parent.getPath(), root.Name), true
+	if followsParent {
+		located, anchor := p.current.followAncestors(root)
+		destination.path, destination.isInFormerParent, p.anchor = located.getPath(), anchor == root.parent, anchor
 	}
 	destination.occupant = p.current.findByPath(rootEntry, destination.path)
 	if p.isMerge = destination.occupant != nil; p.isMerge && !areDirectories(root, destination.occupant) {
@@ -161,12 +173,20 @@ func (p *undeletionPlanner) newOperation(source *entry, destination *undeletionD
 	case isAbsent && destination.isInFormerParent:
 		step.FileId, step.Path = source.FileId, ""
 	case isAbsent && api.FoldName(destination.path) == api.FoldName(source.getPath()):
+	case isAbsent && p.isBeneathAnchor(source, destination):
+		// The gateway takes Destination as the path relative to ParentId. One of 7b4767fc drops both, and so must find the former path.
+		step.Path, step.ParentId, step.Destination = source.getPath(), p.anchor.FileId, getRelativePath(source, p.anchor)
 	case source.isDirectory():
 		step.Op, step.SourceRevision = string(api.OpMkdir), 0
 	default:
 		step.Op, step.SourceFileId = string(api.OpCopy), source.FileId
 	}
 	return step
+}
+
+// isBeneathAnchor reports whether destination has the path relative to p.anchor that source had.
+func (p *undeletionPlanner) isBeneathAnchor(source *entry, destination *undeletionDestination) bool {
+	return p.anchor != nil && destination.path == path.Join(p.current.findByID(p.anchor.FileId).getPath(), getRelativePath(source, p.anchor))
 }
 
 // hasReturned reports whether source has changed after the deletion, which directly follows past.seq. A merge does not undo that.

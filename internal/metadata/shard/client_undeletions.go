@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tessera-drive/tessera/api"
@@ -25,8 +26,8 @@ func (c *Client) PlanUndeletion(ctx context.Context, scope Scope, root Selector,
 			continue
 		}
 		page.Steps = append(page.Steps, api.UndeletionStep{Path: step.Path, Kind: api.Kind(step.Kind), Operation: api.Operation{
-			Op: api.Op(compact.Op), FileID: api.FileID(compact.FileId), Path: compact.Path, ConflictOf: api.FileID(compact.ConflictOf),
-			SourceFileID: api.FileID(compact.SourceFileId), SourceRevision: api.Seq(compact.SourceRevision),
+			Op: api.Op(compact.Op), FileID: api.FileID(compact.FileId), ParentID: api.FileID(compact.ParentId), Path: cmp.Or(compact.Destination, compact.Path),
+			ConflictOf: api.FileID(compact.ConflictOf), SourceFileID: api.FileID(compact.SourceFileId), SourceRevision: api.Seq(compact.SourceRevision),
 		}})
 	}
 	return page, nil

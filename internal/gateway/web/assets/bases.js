@@ -1,11 +1,24 @@
 // @ts-check
-// The revision of each file that this browser last downloaded or uploaded.
+// The revision of each file that this browser last downloaded or uploaded. An archive has one record for all its files.
 
 /** @import {FileInfo, Namespace} from './types.js' */
 
-import {readNamespace} from './api.js';
+import {findEntry, readNamespace} from './api.js';
 
 const HISTORY_LENGTH = 100;
+// For each namespace. The files of an older archive have no base, so their upload asks before it replaces them.
+const MAX_RECORDED_ARCHIVES = 100;
+
+/** @typedef {{path: string, seq: number, children?: string}} Archive The directory at path as of seq. children has ranges of file IDs, such as "4-9,12". */
+
+/** @type {(key: string, value: object) => void} */
+function storeRecord(key, value) {
+  try {
+    localStorage.setItem(key, JSON.stringify(value));
+  } catch {
+    localStorage.clear(); // The quota is exhausted. Without a record, an upload asks before it replaces a file.
+  }
+}
 
 /** @type {(user: string, namespace: Namespace, fileID: number) => string} */
 const formatBaseKey = (user, namespace, fileID) => `base/${user}/${namespace.history_id}/${namespace.id}/${fileID}`;
@@ -20,12 +33,47 @@ export const readBase = (user, namespace, fileID) => JSON.parse(localStorage.get
  * @param {{file_id: number, revision: number}} [copy] The conflict copy that this browser has since uploaded for it.
  */
 export function recordBase(user, namespace, {file_id, revision}, copy) {
-  const key = formatBaseKey(user, namespace, file_id);
-  try {
-    localStorage.setItem(key, JSON.stringify({revision, copy}));
-  } catch {
-    localStorage.clear(); // The quota is exhausted. Without a record, an upload asks before it replaces a file.
+  storeRecord(formatBaseKey(user, namespace, file_id), {revision, copy});
+}
+
+/** @type {(user: string, namespace: Namespace) => string} */
+const formatArchivesKey = (user, namespace) => `archives/${user}/${namespace.history_id}/${namespace.id}`;
+
+/** @type {(user: string, namespace: Namespace) => Archive[]} The highest seq is first. */
+const readArchives = (user, namespace) => JSON.parse(localStorage.getItem(formatArchivesKey(user, namespace)) ?? '[]');
+
+/** @type {(user: string, namespace: Namespace, archive: Archive) => void} */
+export function recordArchive(user, namespace, archive) {
+  const archives = [archive, ...readArchives(user, namespace)].sort((left, right) => right.seq - left.seq);
+  storeRecord(formatArchivesKey(user, namespace), archives.slice(0, MAX_RECORDED_ARCHIVES));
+}
+
+/** @type {(namespace: Namespace, archive: Archive, file: FileInfo) => Promise<boolean>} file is as of archive.seq. */
+async function isInArchive(namespace, {path, seq, children}, file) {
+  const prefix = path && `${path}/`;
+  if (!file.path.startsWith(prefix)) return false;
+  if (!children) return true;
+  const childPath = prefix + file.path.slice(prefix.length).split('/')[0];
+  const {file_id} = childPath === file.path ? file : await readNamespace(namespace, 'stat', {path: childPath, revision: seq});
+  return children.split(',').map((range) => range.split('-').map(Number)).some(([first, last = first]) => first <= file_id && file_id <= last);
+}
+
+/**
+ * Returns the base of file, after it has recorded the revision in the newest archive that had a later one.
+ * @param {string} user
+ * @param {Namespace} namespace
+ * @param {FileInfo} file
+ */
+async function resolveBase(user, namespace, {file_id, revision}) {
+  const baseRevision = readBase(user, namespace, file_id)?.revision ?? 0;
+  for (const archive of baseRevision === revision ? [] : readArchives(user, namespace)) {
+    if (archive.seq <= baseRevision) break;
+    const archived = await findEntry(namespace, {file_id, revision: archive.seq});
+    if (!archived || !await isInArchive(namespace, archive, archived)) continue;
+    if (archived.revision > baseRevision) recordBase(user, namespace, archived);
+    break;
   }
+  return readBase(user, namespace, file_id);
 }
 
 /**
@@ -48,7 +96,7 @@ export async function readEdits(namespace, file) {
  * @param {FileInfo} file
  */
 export async function hasUnseenEdit(user, namespace, file) {
-  const base = readBase(user, namespace, file.file_id);
+  const base = await resolveBase(user, namespace, file);
   if (!base || base.revision === file.revision) return false;
   const {revisions, edits} = await readEdits(namespace, file);
   const copy = base.copy && await readNamespace(namespace, 'stat', base.copy).catch((error) => [404, 410].includes(error.status) ? null : Promise.reject(error));

@@ -9,28 +9,13 @@ import {createDownloadLink, createFilePreview} from './details.js';
 import {confirmDirectoryDeletion} from './directory-deletion.js';
 import {createButton, createElement, createHint, createListRenderer, createToolbar, showNotification} from './dom.js';
 import {describeRevision, formatSize, formatTime, getBaseName, joinPath} from './format.js';
-import {listConflicts} from './listings.js';
+import {listConflicts, listTreeFiles} from './listings.js';
 import {createMarkRenderer} from './marks.js';
 import {isPackageName} from './upload-groups.js';
 
 const CHANGED_MESSAGE = 'Something in this conflict has changed since it was shown, so nothing was done. Review it again.';
 // As in the Go package names.
 const CONFLICT_SUFFIX = / \(conflict [^()]* \d{4}-\d\d-\d\d( \d+)?\)/;
-
-/**
- * Returns the paths, relative to directory, of the files and symlinks beneath it.
- * @param {Namespace} namespace
- * @param {FileInfo} directory
- */
-async function listMemberPaths(namespace, {path}) {
-  const memberPaths = [];
-  let page;
-  do {
-    page = await readNamespace(namespace, 'tree', {path, page_token: page?.next_page_token});
-    for (const member of page.files ?? []) if (member.kind !== 'directory') memberPaths.push(member.path.slice(path.length + 1));
-  } while (page.next_page_token);
-  return memberPaths;
-}
 
 /**
  * Throws if copy may be a fragment of the package original, by the rule of "tessera resolve".
@@ -41,8 +26,8 @@ async function listMemberPaths(namespace, {path}) {
 async function checkPackageMembers(namespace, original, copy) {
   const name = getBaseName(copy.path);
   if (original.kind !== 'directory' || copy.kind !== 'directory' || !isPackageName(name) || CONFLICT_SUFFIX.test(name)) return;
-  const copyPaths = new Set((await listMemberPaths(namespace, copy)).map((path) => path.toLowerCase()));
-  const missingPath = (await listMemberPaths(namespace, original)).find((path) => !copyPaths.has(path.toLowerCase()));
+  const copyPaths = new Set((await listTreeFiles(namespace, copy)).map(({path}) => path.toLowerCase()));
+  const missingPath = (await listTreeFiles(namespace, original)).find(({path}) => !copyPaths.has(path.toLowerCase()))?.path;
   if (missingPath) throw new Error(`${copy.path} lacks ${missingPath}, so it may be only part of ${original.path}. Add the missing files, or delete the original first.`);
 }
 

@@ -1,10 +1,11 @@
 // The dialog of one entry: preview, actions and history.
 
 import {commitOperations, createOperation, formatNamespaceURL, readListing, readNamespace, readSeq, sendRequest, session} from './api.js';
+import {createDirectoryDownloadLink} from './archives.js';
 import {recordBase} from './bases.js';
 import {planCompanionRestore} from './companions.js';
 import {openConfirmation, openDialog, showRouteWhileOpen} from './dialogs.js';
-import {createArchiveLink, createBadge, createButton, createElement, createHint, createRow, createToolbar, showNotification} from './dom.js';
+import {createBadge, createButton, createElement, createHint, createRow, createToolbar, showNotification} from './dom.js';
 import {describeAuthor, describeRevision, formatEntryRoute, formatSize, formatTime, getBaseName} from './format.js';
 import {openShareForm} from './links.js';
 import {createUnlockButton} from './locks.js';
@@ -93,7 +94,7 @@ export async function openDetails(context, {file_id, lock}) {
     createHint(file.kind === 'symlink' ? `Symbolic link to ${file.target}` : `Current version: ${describeRevision(file)}`),
     createRow(
       file.kind === 'file' && createDownloadLink(namespace, file, true),
-      file.kind === 'directory' && createArchiveLink(formatNamespaceURL(namespace, 'archive', {file_id})),
+      file.kind === 'directory' && createDirectoryDownloadLink(namespace, {file_id}, async () => file_id),
       createButton('Copy address', () => copyAddress(namespace, file)),
       canEdit && createEditorActions(namespace, file, closeDialog, commitAndClose)),
     createElement('h3', {}, 'History'),

@@ -6,12 +6,13 @@
 /** @import {Conflict, DirectoryResolver, FileInfo, Namespace} from './types.js' */
 
 import {commitOperations, formatNamespaceURL, readNamespace} from './api.js';
+import {createDirectoryDownloadLink} from './archives.js';
 import {isStrayClick} from './clicks.js';
 import {openDetails} from './details.js';
 import {openForm} from './dialogs.js';
 import {DirectoryListing} from './directory-listing.js';
 import {convertPickedFiles} from './directory-picker.js';
-import {createArchiveLink, createBadge, createBreadcrumbs, createButton, createElement, createField, createFileLabel, createHint, createRow, createToolbar, showError} from './dom.js';
+import {createBadge, createBreadcrumbs, createButton, createElement, createField, createFileLabel, createHint, createRow, createToolbar, showError} from './dom.js';
 import {acceptDrops, enqueueEntry} from './drop.js';
 import {describeError} from './errors.js';
 import {formatCount, formatEntryRoute, formatSize, formatTime, joinPath} from './format.js';
@@ -70,7 +71,7 @@ const createClickHandler = (open) => (event) => {
 export function createFilesView({namespace, path, fileID, signal, canEdit, getConflicts}) {
   const rootRoute = `#/n/${namespace.id}/files`;
   const breadcrumbs = createBreadcrumbs(rootRoute, 'All files', path);
-  const archiveLink = createArchiveLink(formatNamespaceURL(namespace, 'archive', {path}));
+  const archiveLink = createDirectoryDownloadLink(namespace, {path}, resolveDirectory);
   const summary = createHint('');
   const addThumbnail = createThumbnailLoader(namespace, signal);
   const listing = new DirectoryListing(namespace, signal, (error) => {

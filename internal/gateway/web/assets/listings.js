@@ -1,7 +1,7 @@
 // @ts-check
 // Listings as the pages display them.
 
-/** @import {Conflict, Namespace} from './types.js' */
+/** @import {Conflict, FileInfo, Namespace} from './types.js' */
 
 import {readListing, readNamespace} from './api.js';
 import {compareNames} from './format.js';
@@ -40,4 +40,21 @@ export async function readDirectory(count, readPage) {
   const {items, hasMore} = await readListing(Math.max(count, MAX_SORTED_ENTRIES), readPage);
   if (!hasMore && items.length <= MAX_SORTED_ENTRIES) items.sort((left, right) => compareNames(left.name ?? left.path, right.name ?? right.path));
   return {items: items.slice(0, count), hasMore: hasMore || items.length > count};
+}
+
+/**
+ * Returns the files and symlinks beneath directory, with paths relative to it.
+ * @param {Namespace} namespace
+ * @param {FileInfo} directory
+ * @param {number} [seq] The seq at which the path of directory is valid, if it is not the current one.
+ */
+export async function listTreeFiles(namespace, {path}, seq) {
+  /** @type {FileInfo[]} */
+  const files = [];
+  let page;
+  do {
+    page = await readNamespace(namespace, 'tree', {path, seq, page_token: page?.next_page_token});
+    for (const file of page.files ?? []) if (file.kind !== 'directory') files.push({...file, path: file.path.slice(path.length + 1)});
+  } while (page.next_page_token);
+  return files;
 }

@@ -4,7 +4,8 @@
 /** @import {Entry} from './directory-listing.js' */
 /** @import {FileInfo, Namespace, Operation} from './types.js' */
 
-import {createOperation, formatNamespaceURL} from './api.js';
+import {createOperation} from './api.js';
+import {downloadArchive} from './archives.js';
 import {commitInBatches} from './batches.js';
 import {createDestinationField} from './destination-picker.js';
 import {createDownloadLink} from './details.js';
@@ -13,8 +14,6 @@ import {createElement, createHint} from './dom.js';
 import {formatCount, joinPath} from './format.js';
 
 const MAX_DISPLAYED_NAMES = 100;
-// Proxies commonly refuse a request line of more than 8 kB.
-const MAX_URL_LENGTH = 7000;
 
 /** @typedef {{namespace: Namespace, directory: FileInfo, seq: number, entries: Entry[], isComplete: boolean, clearSelection: () => void}} ShownListing */
 
@@ -44,9 +43,7 @@ export function downloadEntries(shown, selected) {
   const {namespace, directory, seq} = shown;
   const [first] = selected;
   if (selected.length === 1 && first.kind === 'file') return createDownloadLink(namespace, {...first, path: joinPath(directory.path, first.name), seq}, true).click();
-  const href = formatNamespaceURL(namespace, 'archive', {file_id: directory.file_id, seq, children: formatIDRanges(shown, selected)});
-  if (href.length > MAX_URL_LENGTH) throw new Error('This selection has too many separate entries for one download. Select fewer, or download the whole folder.');
-  createElement('a', {href, download: ''}).click();
+  downloadArchive(namespace, directory.file_id, {path: directory.path, seq, children: formatIDRanges(shown, selected)});
 }
 
 /** @type {(shown: ShownListing, operations: Operation[], participle: string) => Promise<void>} */

@@ -20,6 +20,7 @@
  * @property {string} device
  * @property {string} time
  * @property {string} [content_id]
+ * @property {string} [target]
  * @property {number} [conflict_of]
  * @property {string} [op]
  */
