@@ -39,6 +39,8 @@ func (f *fixture) runCommands(url string) {
 		session.saveConflicts()
 		if f.clusterVersion >= api.AdministrationClusterVersion {
 			session.purgeVersions()
+			session.sendWebDAVRequests(url)
+			session.uploadFileSets()
 		}
 		session.changeAccess()
 	}

@@ -48,6 +48,9 @@ func (d *discardedEntries) addEntry(file api.FileInfo) bool {
 
 // checkDeletion refuses the deletion of target unless the device has seen or discarded all of it.
 func (r *Request) checkDeletion(ctx context.Context, target *resource) error {
+	if err := r.checkFailedUpload(target); err != nil {
+		return err
+	}
 	if !isInTrash(target.path) {
 		unseen, err := r.findUnseenFile(ctx, target, nil)
 		if err != nil || unseen != nil {

@@ -23,6 +23,9 @@ func (r *Request) checkPackage(ctx context.Context, target *resource) error {
 	}
 	rootPath := strings.Join(components[:index+1], "/")
 	root, err := r.Shards.DescribePackage(ctx, r.Caller.Scope, rootPath)
+	if err == nil && root.IsSample {
+		root.IsSeen, err = r.isLargePackageSeen(ctx, root)
+	}
 	if err != nil || root.File == nil || root.IsSeen {
 		return err
 	}
@@ -62,28 +65,58 @@ func (r *Request) checkDocument(ctx context.Context, target *resource) error {
 	return r.checkDatabase(ctx, target)
 }
 
-// planLogMoves returns the operations that make the logs of source follow it to selected, if it is an unseen database.
-func (r *Request) planLogMoves(ctx context.Context, source *resource, selected destination) (operations []api.Operation, err error) {
-	if source.isDirectory() || r.hasSeen(source) {
-		return nil, nil
-	}
+// listLogs returns the logs of database, which is a file. It has none unless it is a database.
+func (r *Request) listLogs(ctx context.Context, database *resource) (logs []*resource, err error) {
 	for _, suffix := range api.DatabaseLogSuffixes {
-		if api.ValidatePath(source.path+suffix) != nil {
+		if api.ValidatePath(database.path+suffix) != nil {
 			continue
 		}
-		log, err := r.describePath(ctx, source.path+suffix, true)
+		log, err := r.describePath(ctx, database.path+suffix, true)
 		isLog := err == nil && log.File != nil && log.File.Kind == api.KindFile
 		if isLog {
-			isLog, err = r.isDatabaseLog(ctx, source, path.Base(log.path))
+			isLog, err = r.isDatabaseLog(ctx, database, path.Base(log.path))
 		}
 		if err != nil {
 			return nil, err
 		}
 		if isLog {
-			operations = append(operations, newMoveOperation(log, selected.ParentID, path.Base(selected.path)+suffix))
+			logs = append(logs, log)
 		}
 	}
-	return operations, nil
+	return logs, nil
+}
+
+// newLogMoves returns the operations that give logs, which belong to database, to the database at selected.
+func newLogMoves(database *resource, logs []*resource, selected destination) (operations []api.Operation) {
+	for _, log := range logs {
+		operations = append(operations, newMoveOperation(log, selected.ParentID, path.Base(selected.path)+strings.TrimPrefix(log.path, database.path)))
+	}
+	return operations
+}
+
+// planLogMoves returns the operations that make the logs of source follow it to selected, if it is an unseen database.
+func (r *Request) planLogMoves(ctx context.Context, source *resource, selected destination) ([]api.Operation, error) {
+	if source.isDirectory() || r.hasSeen(source) {
+		return nil, nil
+	}
+	logs, err := r.listLogs(ctx, source)
+	return newLogMoves(source, logs, selected), err
+}
+
+// planLogPreservation returns the operations that make a conflict copy of replaced with its logs, if the device has written those.
+// Nothing tells whether such a log belongs to the old or the new version, and the wrong one would corrupt the database.
+func (r *Request) planLogPreservation(ctx context.Context, replaced *resource) ([]api.Operation, error) {
+	logs, err := r.listLogs(ctx, replaced)
+	logs = slices.DeleteFunc(logs, func(log *resource) bool { return log.File.Size == 0 || !log.IsSeen })
+	if err != nil || len(logs) == 0 {
+		return nil, err
+	}
+	conflictCopy, err := r.findConflictCopy(ctx, replaced, false)
+	if err != nil {
+		return nil, err
+	}
+	selected := destination{conflictCopy, replaced.File.FileID}
+	return append(newLogMoves(replaced, logs, selected), selected.addressOperation(newCopyOperation(replaced.File))), nil
 }
 
 // hasFollowedDatabase reports whether the log that was at source is already at requested, where planLogMoves has put it.

@@ -25,6 +25,8 @@ type upload struct {
 	// target is nil once it has served one attempt to commit.
 	target      *resource
 	hasReadBody bool
+	// hasConflicted is set after the first attempt to commit. Only a later one looks for the logs of a database.
+	hasConflicted bool
 	// missingBytes is the value of headerExpectedLength, or 0, less the bytes that were read.
 	missingBytes int64
 	destination  destination
@@ -64,6 +66,7 @@ func (r *Request) putFile(ctx context.Context) error {
 	}
 	u := &upload{Request: r, missingBytes: int64(expectedLength)}
 	if err := retryStale(func() error { return u.storeBody(ctx, attributes) }); err != nil {
+		r.recordFailedUpload(ctx, err)
 		return err
 	}
 	// The tag of a conflict copy keeps a client from asking for that of the original, and caching its own bytes under it.
@@ -108,7 +111,7 @@ func (u *upload) storeBody(ctx context.Context, attributes api.Attributes) error
 }
 
 func (u *upload) commitContent(ctx context.Context, content api.Operation, commit files.CommitFunc) (err error) {
-	defer func() { u.target = nil }()
+	defer func() { u.target, u.hasConflicted = nil, true }()
 	if u.target == nil {
 		if err := u.describeTarget(ctx); err != nil {
 			return err
@@ -119,11 +122,17 @@ func (u *upload) commitContent(ctx context.Context, content api.Operation, commi
 	if u.destination, err = u.selectDestination(ctx, u.target, true); err != nil {
 		return err
 	}
+	var preservation []api.Operation
+	if u.hasConflicted && u.destination.conflictOf == 0 && u.target.File != nil && !hasContent(u.target.File, content) {
+		if preservation, err = u.planLogPreservation(ctx, u.target); err != nil {
+			return err
+		}
+	}
 	if err := u.Exchange.ConfirmClientIsWaiting(ctx); err != nil { // See commitOperations.
 		return err
 	}
 	content.IsExecutable = u.target.File != nil && u.target.File.IsExecutable
-	result, err := markStale(commit(u.destination.addressOperation(content)))
+	result, err := markStale(commit(u.destination.addressOperation(content), preservation...))
 	if err != nil {
 		return err
 	}

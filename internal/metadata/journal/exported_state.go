@@ -35,7 +35,7 @@ type ExportedEntry struct {
 	Path         string
 	Kind         api.Kind
 	Size         int64
-	ModifiedTime time.Time
+	ModifiedTime time.Time // As in api.FileInfo.GetModifiedTime.
 	IsExecutable bool
 	Target       string
 	// Blocks yields each block with its offset. It is valid during the visit.
@@ -161,11 +161,12 @@ func (v *view) walkExportedDirectory(directory *entry, visit func(ExportedEntry)
 				}
 			}
 			attributes := child.Attributes
+			times := api.FileInfo{Time: time.Unix(0, child.TimeUnixNano)}
+			times.ModifiedTime = wire.DecodeTime(attributes.GetMtimeSeconds(), attributes.GetMtimeNanos())
 			err := visit(ExportedEntry{
 				FileID: api.FileID(child.FileId), Revision: api.Seq(child.Revision), TimeUnixNano: child.TimeUnixNano,
 				Path: child.getPath(), Kind: api.Kind(child.Kind), Size: child.Size, Blocks: v.iterateBlocks(child.node, 0),
-				ModifiedTime: wire.DecodeTime(attributes.GetMtimeSeconds(), attributes.GetMtimeNanos()),
-				IsExecutable: attributes.GetIsExecutable(), Target: attributes.GetTarget(),
+				ModifiedTime: times.GetModifiedTime(), IsExecutable: attributes.GetIsExecutable(), Target: attributes.GetTarget(),
 			})
 			if err == nil && child.isDirectory() {
 				err = v.walkExportedDirectory(child, visit)

@@ -121,7 +121,10 @@ func (t *transaction) acquireLock(path string, expectedFileID uint64) *refusal {
 		return newRefusal(api.CodeInvalidRequest, "%q is a directory, which cannot be locked", path)
 	}
 	if t.result.Lock = t.getLock(file); t.result.Lock != nil {
-		return t.checkLocks(file)
+		if reason = t.checkLocks(file); reason == nil && t.command.GetAcquireLock() != nil {
+			t.detachLeases(file.FileId)
+		}
+		return reason
 	}
 	if t.head.LockCount == MaxLocksPerNamespace {
 		return newRefusal(api.CodeTooLarge, "namespace has %d locks, which is the limit", MaxLocksPerNamespace)

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"path"
 	"slices"
@@ -24,8 +25,10 @@ const (
 	// A link can stage one block reference for each bytesPerStagedBlock of its limit, and at least minStagedBlockCount.
 	bytesPerStagedBlock = 16 << 10
 	minStagedBlockCount = 1 << 20
-	// maxNumberedNames bounds the lookups for a name. Later candidates have a label that is unique to the command.
+	// maxNumberedNames bounds the lookups for a name. Later candidates have a label that is unique to the file set,
+	// and after maxFileSetNames to the command.
 	maxNumberedNames  = 100
+	maxFileSetNames   = maxNumberedNames + 10
 	maxExtensionBytes = 32
 )
 
@@ -141,26 +144,76 @@ func (t *transaction) addLinkFile(commit *journalpb.Commit, usage *journalpb.Upl
 
 // selectUnusedName returns name, or "stem (2).ext" and so on if that is in use. Companions get the label of their primary file.
 func (t *transaction) selectUnusedName(directory *entry, name string) string {
-	originalPrimary := companions.GetPrimaryName(name)
-	candidate := name
-	for number := 2; !t.isNameUnused(directory, candidate); number++ {
-		label := strconv.Itoa(number)
-		if number > maxNumberedNames {
-			label = hex.EncodeToString(t.command.IdempotencyId[:min(8, len(t.command.IdempotencyId))]) + "-" + label
-		}
-		if candidate = addNameLabel(originalPrimary, label); name != originalPrimary {
-			candidate = companions.RenameCompanion(name, candidate)
+	if matching := t.findFileSetName(directory, name); matching != "" {
+		return matching
+	}
+	for number := 1; ; number++ {
+		if candidate := t.formatCandidateName(name, number); t.isNameUnused(directory, candidate) {
+			return candidate
 		}
 	}
+}
+
+// getFileSetOrigin returns the origin of the command, and whether version 5's rules for the names of a file set apply.
+func (t *transaction) getFileSetOrigin() (origin api.LinkOrigin, hasFileSet bool) {
+	origin, _ = api.ParseLinkOrigin(t.command.Device)
+	return origin, origin.FileSet != "" && t.shard.FormatVersion >= 5
+}
+
+// formatCandidateName returns the form of name that has number, which starts at 1.
+func (t *transaction) formatCandidateName(name string, number int) string {
+	if number == 1 {
+		return name
+	}
+	label := strconv.Itoa(number)
+	if number > maxNumberedNames {
+		uniqueID := t.command.IdempotencyId
+		if origin, hasFileSet := t.getFileSetOrigin(); hasFileSet && number <= maxFileSetNames {
+			hash := sha256.Sum256([]byte(origin.LinkID + "/" + origin.FileSet))
+			uniqueID = hash[:]
+		}
+		label = hex.EncodeToString(uniqueID[:min(8, len(uniqueID))]) + "-" + label
+	}
+	originalPrimary := companions.GetPrimaryName(name)
+	candidate := addNameLabel(originalPrimary, label)
+	if name != originalPrimary {
+		return companions.RenameCompanion(name, candidate)
+	}
 	return candidate
+}
+
+// findFileSetName returns the unused form of name that matches the latest part of the command's file set, or "".
+// That part may have left directory since, and so may the files that made it skip the lower numbers.
+func (t *transaction) findFileSetName(directory *entry, name string) (matching string) {
+	origin, hasFileSet := t.getFileSetOrigin()
+	var latestSeq uint64
+	for number, wasUsed := 1, hasFileSet; wasUsed && number <= maxFileSetNames; number++ {
+		candidate := t.formatCandidateName(name, number)
+		wasUsed = false
+		for _, related := range listRelatedNames(candidate) {
+			for fileID, lifetime := range t.scanLinkHistory(directory.node, api.FoldName(related)) {
+				partOrigin, _ := api.ParseLinkOrigin(t.getCommittedView().withSeq(lifetime.start).getNode(fileID).GetDevice())
+				if wasUsed = true; origin.IsInSameFileSet(partOrigin) && lifetime.start > latestSeq && t.isNameUnused(directory, candidate) {
+					matching, latestSeq = candidate, lifetime.start
+				}
+				break
+			}
+		}
+	}
+	return matching
+}
+
+// listRelatedNames returns the names of the group of companions to which name belongs.
+func listRelatedNames(name string) []string {
+	primaryName := companions.GetPrimaryName(api.FoldName(name)) // A device may ignore the case of a suffix.
+	return append(companions.ListCompanionNames(primaryName), primaryName)
 }
 
 // isNameUnused also requires that name would form a group of companions only with files of the command's file set.
 // A database would otherwise apply the log of another database, or of another version.
 func (t *transaction) isNameUnused(directory *entry, name string) bool {
 	origin, _ := api.ParseLinkOrigin(t.command.Device)
-	primaryName := companions.GetPrimaryName(api.FoldName(name)) // A device may ignore the case of a suffix.
-	for _, related := range append(companions.ListCompanionNames(primaryName), primaryName) {
+	for _, related := range listRelatedNames(name) {
 		if sibling := t.findChild(directory, related); sibling != nil {
 			if siblingOrigin, _ := api.ParseLinkOrigin(sibling.Device); !origin.IsInSameFileSet(siblingOrigin) {
 				return false

@@ -58,6 +58,17 @@ func (t *transaction) eraseLeases(fileID uint64) {
 	}
 }
 
+// detachLeases makes the existing lock of fileID outlast its leases.
+func (t *transaction) detachLeases(fileID uint64) {
+	if t.shard.FormatVersion < 5 {
+		return
+	}
+	if state := t.getWebDAVState(fileID); state.OwnsLock {
+		state.OwnsLock = false
+		t.storeWebDAVState(fileID, state)
+	}
+}
+
 // removeLeases removes the selected leases of file, and with the last one the lock that they took. It returns the new state.
 func (t *transaction) removeLeases(file *entry, isSelected func(*journalpb.Lease) bool) *journalpb.WebDAVState {
 	state := t.loadWebDAVState(file.FileId)
@@ -99,6 +110,8 @@ func (t *transaction) executeWebDAVCommand(command *journalpb.WebDAVCommand) *re
 		state.Leases[index].ExpiryUnixNano = t.leaderTime + command.LeaseNanos
 	case command.SeenRevision != 0:
 		state.SeenDevice, state.SeenRevision = t.command.Device, command.SeenRevision
+	case command.FailedUploadRevision != 0:
+		state.FailedUploadRevision, state.FailedUploadUnixNano = command.FailedUploadRevision, t.leaderTime
 	case len(command.Properties) > 0:
 		if lock := t.getLock(file); lock != nil && lock.User != t.command.User {
 			return newLockedRefusal(lock)

@@ -28,10 +28,13 @@ type WebDAVState struct {
 	OwnsLock   bool                   `protobuf:"varint,2,opt,name=owns_lock,json=ownsLock,proto3" json:"owns_lock,omitempty"` // The first lease took the file's Lock, and the last one releases it.
 	Properties []*Property            `protobuf:"bytes,3,rep,name=properties,proto3" json:"properties,omitempty"`
 	// seen_device has presented the entity tag of seen_revision.
-	SeenDevice    string `protobuf:"bytes,4,opt,name=seen_device,json=seenDevice,proto3" json:"seen_device,omitempty"`
-	SeenRevision  uint64 `protobuf:"varint,5,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SeenDevice   string `protobuf:"bytes,4,opt,name=seen_device,json=seenDevice,proto3" json:"seen_device,omitempty"`
+	SeenRevision uint64 `protobuf:"varint,5,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
+	// An upload that was to replace failed_upload_revision has failed at failed_upload_unix_nano. Version 5.
+	FailedUploadRevision uint64 `protobuf:"varint,6,opt,name=failed_upload_revision,json=failedUploadRevision,proto3" json:"failed_upload_revision,omitempty"`
+	FailedUploadUnixNano int64  `protobuf:"fixed64,7,opt,name=failed_upload_unix_nano,json=failedUploadUnixNano,proto3" json:"failed_upload_unix_nano,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WebDAVState) Reset() {
@@ -95,6 +98,20 @@ func (x *WebDAVState) GetSeenDevice() string {
 func (x *WebDAVState) GetSeenRevision() uint64 {
 	if x != nil {
 		return x.SeenRevision
+	}
+	return 0
+}
+
+func (x *WebDAVState) GetFailedUploadRevision() uint64 {
+	if x != nil {
+		return x.FailedUploadRevision
+	}
+	return 0
+}
+
+func (x *WebDAVState) GetFailedUploadUnixNano() int64 {
+	if x != nil {
+		return x.FailedUploadUnixNano
 	}
 	return 0
 }
@@ -264,16 +281,17 @@ func (x *Property) GetElement() string {
 
 // WebDAVCommand changes the WebDAVState of file_id. It first removes the expired leases.
 type WebDAVCommand struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	FileId         uint64                 `protobuf:"varint,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	AcquiredLease  *Lease                 `protobuf:"bytes,2,opt,name=acquired_lease,json=acquiredLease,proto3" json:"acquired_lease,omitempty"`
-	RefreshedToken string                 `protobuf:"bytes,3,opt,name=refreshed_token,json=refreshedToken,proto3" json:"refreshed_token,omitempty"`
-	LeaseNanos     int64                  `protobuf:"varint,4,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"` // For acquired_lease and refreshed_token.
-	ReleasedToken  string                 `protobuf:"bytes,5,opt,name=released_token,json=releasedToken,proto3" json:"released_token,omitempty"`
-	Properties     []*Property            `protobuf:"bytes,6,rep,name=properties,proto3" json:"properties,omitempty"`
-	SeenRevision   uint64                 `protobuf:"varint,7,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	FileId               uint64                 `protobuf:"varint,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	AcquiredLease        *Lease                 `protobuf:"bytes,2,opt,name=acquired_lease,json=acquiredLease,proto3" json:"acquired_lease,omitempty"`
+	RefreshedToken       string                 `protobuf:"bytes,3,opt,name=refreshed_token,json=refreshedToken,proto3" json:"refreshed_token,omitempty"`
+	LeaseNanos           int64                  `protobuf:"varint,4,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"` // For acquired_lease and refreshed_token.
+	ReleasedToken        string                 `protobuf:"bytes,5,opt,name=released_token,json=releasedToken,proto3" json:"released_token,omitempty"`
+	Properties           []*Property            `protobuf:"bytes,6,rep,name=properties,proto3" json:"properties,omitempty"`
+	SeenRevision         uint64                 `protobuf:"varint,7,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
+	FailedUploadRevision uint64                 `protobuf:"varint,8,opt,name=failed_upload_revision,json=failedUploadRevision,proto3" json:"failed_upload_revision,omitempty"` // Version 5.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WebDAVCommand) Reset() {
@@ -351,6 +369,13 @@ func (x *WebDAVCommand) GetProperties() []*Property {
 func (x *WebDAVCommand) GetSeenRevision() uint64 {
 	if x != nil {
 		return x.SeenRevision
+	}
+	return 0
+}
+
+func (x *WebDAVCommand) GetFailedUploadRevision() uint64 {
+	if x != nil {
+		return x.FailedUploadRevision
 	}
 	return 0
 }
@@ -563,7 +588,7 @@ var File_internal_metadata_journal_journalpb_webdav_proto protoreflect.FileDescr
 
 const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\n" +
-	"0internal/metadata/journal/journalpb/webdav.proto\x12\x12tessera.journal.v1\"\xe1\x01\n" +
+	"0internal/metadata/journal/journalpb/webdav.proto\x12\x12tessera.journal.v1\"\xce\x02\n" +
 	"\vWebDAVState\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.tessera.journal.v1.LeaseR\x06leases\x12\x1b\n" +
 	"\towns_lock\x18\x02 \x01(\bR\bownsLock\x12<\n" +
@@ -572,7 +597,9 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"properties\x12\x1f\n" +
 	"\vseen_device\x18\x04 \x01(\tR\n" +
 	"seenDevice\x12#\n" +
-	"\rseen_revision\x18\x05 \x01(\x04R\fseenRevision\"\xde\x01\n" +
+	"\rseen_revision\x18\x05 \x01(\x04R\fseenRevision\x124\n" +
+	"\x16failed_upload_revision\x18\x06 \x01(\x04R\x14failedUploadRevision\x125\n" +
+	"\x17failed_upload_unix_nano\x18\a \x01(\x10R\x14failedUploadUnixNano\"\xde\x01\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -587,7 +614,7 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\aelement\x18\x03 \x01(\tH\x00R\aelement\x88\x01\x01B\n" +
 	"\n" +
-	"\b_element\"\xbe\x02\n" +
+	"\b_element\"\xf4\x02\n" +
 	"\rWebDAVCommand\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12@\n" +
 	"\x0eacquired_lease\x18\x02 \x01(\v2\x19.tessera.journal.v1.LeaseR\racquiredLease\x12'\n" +
@@ -598,7 +625,8 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"\n" +
 	"properties\x18\x06 \x03(\v2\x1c.tessera.journal.v1.PropertyR\n" +
 	"properties\x12#\n" +
-	"\rseen_revision\x18\a \x01(\x04R\fseenRevision\"_\n" +
+	"\rseen_revision\x18\a \x01(\x04R\fseenRevision\x124\n" +
+	"\x16failed_upload_revision\x18\b \x01(\x04R\x14failedUploadRevision\"_\n" +
 	"\vWebDAVQuery\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\x04R\afileIds\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1d\n" +

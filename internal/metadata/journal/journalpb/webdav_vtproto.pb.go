@@ -50,6 +50,17 @@ func (m *WebDAVState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailedUploadUnixNano != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FailedUploadUnixNano))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.FailedUploadRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedUploadRevision))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SeenRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenRevision))
 		i--
@@ -274,6 +285,11 @@ func (m *WebDAVCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailedUploadRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedUploadRevision))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.SeenRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenRevision))
@@ -579,6 +595,12 @@ func (m *WebDAVState) SizeVT() (n int) {
 	if m.SeenRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenRevision))
 	}
+	if m.FailedUploadRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedUploadRevision))
+	}
+	if m.FailedUploadUnixNano != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -675,6 +697,9 @@ func (m *WebDAVCommand) SizeVT() (n int) {
 	}
 	if m.SeenRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenRevision))
+	}
+	if m.FailedUploadRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedUploadRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -936,6 +961,35 @@ func (m *WebDAVState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedUploadRevision", wireType)
+			}
+			m.FailedUploadRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedUploadRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedUploadUnixNano", wireType)
+			}
+			m.FailedUploadUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedUploadUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1570,6 +1624,25 @@ func (m *WebDAVCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SeenRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedUploadRevision", wireType)
+			}
+			m.FailedUploadRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedUploadRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2406,6 +2479,35 @@ func (m *WebDAVState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedUploadRevision", wireType)
+			}
+			m.FailedUploadRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedUploadRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedUploadUnixNano", wireType)
+			}
+			m.FailedUploadUnixNano = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedUploadUnixNano = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3076,6 +3178,25 @@ func (m *WebDAVCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SeenRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedUploadRevision", wireType)
+			}
+			m.FailedUploadRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedUploadRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
