@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -19,7 +20,8 @@ import (
 // this device, because a namespace accepts only bytes that it was sent.
 //
 // A new directory that takes several commits is built under a staging name and then renamed.
-// An existing directory receives the entries that it lacks. Repeating an interrupted call resumes it.
+// An existing directory receives the entries that it lacks, and its packages must equal those of source. A database takes its logs along.
+// Repeating an interrupted call resumes it.
 func (c *Client) Copy(ctx context.Context, source, destination Location) (TreeResult, error) {
 	state, err := c.newTreeCopy(ctx, source, destination, false)
 	if err != nil {
@@ -43,9 +45,14 @@ type treeCopy struct {
 	// stagingID is the staging directory of an earlier attempt, or 0.
 	stagingID api.FileID
 	// trees lists the source and the destination while the steps are planned.
-	trees  treePair
-	steps  []copyStep
-	result TreeResult
+	trees treePair
+	steps []copyStep
+	// logs are those of root.
+	logs []DatabaseLog
+	// newPackages are left out of steps while defersPackages is set.
+	newPackages    []copyStep
+	defersPackages bool
+	result         TreeResult
 }
 
 // copyStep is one operation at the destination. For api.OpPut, the content of source is still to be transferred.
@@ -66,13 +73,17 @@ func (c *Client) newTreeCopy(ctx context.Context, source, destination Location, 
 	if err != nil {
 		return nil, err
 	}
+	logs, err := c.ListDatabaseLogs(ctx, source.Namespace, root, source.Seq)
+	if err != nil {
+		return nil, err
+	}
 	identity, err := c.GetIdentity(ctx)
 	if err != nil {
 		return nil, err
 	}
 	namespace, err := c.GetNamespace(ctx, destination.Namespace)
 	return &treeCopy{
-		client: c, source: source, destination: destination, root: root, isMove: isMove, user: identity.User, destinationSeq: namespace.Seq,
+		client: c, source: source, destination: destination, root: root, logs: logs, isMove: isMove, user: identity.User, destinationSeq: namespace.Seq,
 	}, err
 }
 
@@ -94,24 +105,31 @@ func (t *treeCopy) copyRoot(ctx context.Context) error {
 	case err != nil:
 		return err
 	case t.root.Kind != api.KindDirectory:
-		if t.isMove && isSameEntry(t.root, existing) {
-			return t.claimFile(ctx, existing)
-		}
-		t.addStep(t.root, api.Operation{Path: t.destination.Path, BaseRevision: t.destination.Seq})
-		return t.commitSteps(ctx, 0)
+		return t.copyFile(ctx, existing)
 	case existing.FileID == 0:
 		return t.createDirectory(ctx)
 	}
 	if t.ownedSeq, err = t.findRenameSeq(ctx, existing); err != nil {
 		return err
 	}
+	t.defersPackages = true
 	if err := t.planTree(ctx, existing, t.planEntry); err != nil {
 		return err
 	}
-	if err := t.commitSteps(ctx, existing.FileID); err != nil || !t.isMove || len(t.steps) == 0 {
+	t.defersPackages = false
+	if err := t.commitSteps(ctx, existing.FileID); err != nil {
 		return err
 	}
-	return t.verifyCopy(ctx, existing.FileID)
+	switch err := t.copyNewPackages(ctx); {
+	case err != nil || !t.isMove:
+		return err
+	case len(t.steps)+len(t.newPackages) > 0:
+		return t.verifyCopy(ctx, existing.FileID)
+	case existing.FileID == api.RootID:
+		return nil
+	}
+	// Devices know a name of this form as a temporary one. The staging name would make the directory look like an earlier attempt.
+	return t.claimEntry(ctx, existing, fmt.Sprintf("copy (moved %d)", existing.FileID))
 }
 
 // verifyCopy advances destinationSeq, and fails unless the directory directoryID has every entry of the source then.
@@ -214,6 +232,9 @@ func (t *treeCopy) planTree(ctx context.Context, existing api.FileInfo, planRoot
 // planEntry adds the steps that copy file over existing, which is zero if absent.
 func (t *treeCopy) planEntry(file, existing api.FileInfo, relativePath string) error {
 	switch {
+	case existing.FileID == 0 && t.defersPackages && file.Kind == api.KindDirectory && t.isInCopiedPackage(relativePath) && !t.isInCopiedPackage(path.Dir(relativePath)):
+		t.newPackages = append(t.newPackages, copyStep{api.Operation{Path: relativePath}, file})
+		return nil
 	case existing.FileID == 0:
 		t.addStep(file, api.Operation{Path: relativePath})
 	case file.Kind == api.KindDirectory && existing.Kind == api.KindDirectory, isSameEntry(file, existing):
@@ -234,7 +255,12 @@ func (t *treeCopy) planEntry(file, existing api.FileInfo, relativePath string) e
 func (t *treeCopy) planChildren(directory, existing api.FileInfo, relativePath string) error {
 	var lostEntries []api.FileInfo // The source has lost these since the earlier attempt.
 	isInSource := map[string]bool{}
+	isOtherPackage := existing.FileID != 0 && t.isInCopiedPackage(relativePath) && t.stagingID == 0 && !t.isOwned(existing)
 	err := t.trees.forEachChild(directory, existing, func(child, existingChild api.FileInfo) error {
+		if isOtherPackage && (child.FileID == 0 || existingChild.FileID == 0) {
+			return api.NewProblem(api.CodeConflict, "%q belongs to another version of the package; only one of the two has %q",
+				existing.Path, path.Base(cmp.Or(child.Path, existingChild.Path)))
+		}
 		// The staging directory is listed if the destination is within the source.
 		if child.FileID != 0 && (t.source.Namespace != t.destination.Namespace || child.FileID != t.stagingID) {
 			isInSource[path.Base(child.Path)] = true
@@ -258,10 +284,11 @@ func isInPackage(directoryPath string) bool {
 	return slices.ContainsFunc(strings.Split(directoryPath, "/"), func(name string) bool { return companions.IsPackageExtension(strings.ToLower(path.Ext(name))) })
 }
 
-// claimFile gives the equal destination of a moved file a new revision, so that an unfinished move of its directory no longer owns it.
-func (t *treeCopy) claimFile(ctx context.Context, file api.FileInfo) error {
+// claimEntry gives the equal destination of a move a new revision. An unfinished move of its
+// directory then no longer owns it, and a move in the opposite direction cannot delete it.
+func (t *treeCopy) claimEntry(ctx context.Context, file api.FileInfo, temporaryName string) error {
 	var commit Commit
-	for _, name := range [...]string{t.getStagingName(), path.Base(file.Path)} {
+	for _, name := range [...]string{temporaryName, path.Base(file.Path)} {
 		commit.Operations = append(commit.Operations, api.Operation{Op: api.OpMove, FileID: file.FileID, BaseRevision: file.Revision, DestinationParentID: file.ParentID, Destination: name})
 	}
 	return t.commit(ctx, commit)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/companions"
 )
 
 const (
@@ -18,15 +19,17 @@ const (
 	parallelCopyFileCount = 8
 )
 
-// commitSteps commits the steps in order and in batches. Their paths are relative to parentID, or to the root if it is 0.
+// commitSteps commits the steps in order and in batches, which keep a database with its log.
+// Their paths are relative to parentID, or to the root if it is 0.
 func (t *treeCopy) commitSteps(ctx context.Context, parentID api.FileID) error {
-	start, size := 0, int64(0)
+	start, size, minEnd, groupEnds := 0, int64(0), 0, findGroupEnds(t.steps)
 	for index := range t.steps {
 		step := &t.steps[index]
 		if step.operation.ParentID = parentID; step.operation.Op == api.OpPut {
 			size += step.source.Size
 		}
-		if end := index + 1; size >= copyBatchSize || end-start == treeBatchLength || end == len(t.steps) {
+		minEnd = max(minEnd, groupEnds[companions.GetPrimaryPath(step.operation.Path)])
+		if end := index + 1; end >= minEnd && (size >= copyBatchSize || end-start >= treeBatchLength) || end == len(t.steps) {
 			if err := t.commitBatch(ctx, t.steps[start:end]); err != nil {
 				return fmt.Errorf("copy stopped after %d of %d entries: %w", start, len(t.steps), err)
 			}

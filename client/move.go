@@ -21,8 +21,9 @@ func (c *Client) Move(ctx context.Context, source, destination Location) (api.Fi
 		return api.FileResult{}, err
 	}
 	if source.Namespace == destination.Namespace {
-		return c.applyOperation(ctx, source.Namespace,
-			api.Operation{Op: api.OpMove, FileID: state.root.FileID, BaseRevision: state.root.Revision, Destination: destination.Path})
+		return state.applyToSource(ctx, func(file api.FileInfo, suffix string) api.Operation {
+			return api.Operation{Op: api.OpMove, FileID: file.FileID, BaseRevision: file.Revision, Destination: destination.Path + suffix}
+		})
 	}
 	if err := state.checkSourceIsDeletable(ctx); err != nil {
 		return api.FileResult{}, err
@@ -33,7 +34,7 @@ func (c *Client) Move(ctx context.Context, source, destination Location) (api.Fi
 	if err := state.copyConflicts(ctx); err != nil {
 		return api.FileResult{}, fmt.Errorf("mark the conflicts in the destination namespace; repeating the move resumes it: %w", err)
 	}
-	result, err := c.applyOperation(ctx, source.Namespace, api.NewDeleteOperation(state.root, state.source.Seq))
+	result, err := state.applyToSource(ctx, func(file api.FileInfo, _ string) api.Operation { return api.NewDeleteOperation(file, state.source.Seq) })
 	if err != nil {
 		err = fmt.Errorf("%q was copied to %q, but its deletion failed; repeating the move resumes it: %w", source.Path, destination.Path, err)
 	}
@@ -58,8 +59,17 @@ func (c *Client) IsMoveUnfinished(ctx context.Context, source, destination Locat
 	return renameSeq != 0, err
 }
 
-func (c *Client) applyOperation(ctx context.Context, namespace api.NamespaceID, operation api.Operation) (api.FileResult, error) {
-	result, err := c.Apply(ctx, namespace, operation)
+// applyToSource commits one operation for the root and one for each of its logs, and returns the result of the first.
+func (t *treeCopy) applyToSource(ctx context.Context, newOperation func(file api.FileInfo, suffix string) api.Operation) (api.FileResult, error) {
+	operations := []api.Operation{newOperation(t.root, "")}
+	for _, log := range t.logs {
+		operations = append(operations, newOperation(log.FileInfo, log.Suffix))
+	}
+	return t.client.applyOperation(ctx, t.source.Namespace, operations...)
+}
+
+func (c *Client) applyOperation(ctx context.Context, namespace api.NamespaceID, operations ...api.Operation) (api.FileResult, error) {
+	result, err := c.Apply(ctx, namespace, operations...)
 	if err != nil {
 		return api.FileResult{}, err
 	}

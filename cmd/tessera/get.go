@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
@@ -25,7 +27,7 @@ func init() {
 		Short: "Download a file or a directory",
 		Long: `Download NAMESPACE:PATH to LOCAL, or to standard output if it is "-".
 
-LOCAL is replaced only after the whole file has been downloaded and verified.
+LOCAL is replaced only after the whole file has been downloaded and verified. A database is downloaded with its log.
 
 With --recursive, the directory LOCAL receives the entries of NAMESPACE[:PATH] as of one seq. No local entry is replaced.
 Repeating an interrupted download resumes it. The exit status is 0 only if every entry has arrived.`,
@@ -45,7 +47,7 @@ Repeating an interrupted download resumes it. The exit status is 0 only if every
 			if file.Kind == api.KindDirectory {
 				return fmt.Errorf("%q is a directory, expected a file; pass -r to download its entries", arguments[0])
 			}
-			return getFile(command.Context(), source, file, arguments[1])
+			return getFile(command.Context(), source, file, cmp.Or(api.Seq(revision), max(source.namespace.Seq, file.Revision)), arguments[1])
 		}),
 	}
 	command.Flags().Uint64Var(&revision, "revision", 0, "read as of this `seq` (default: current)")
@@ -54,10 +56,13 @@ Repeating an interrupted download resumes it. The exit status is 0 only if every
 	rootCommand.AddCommand(command)
 }
 
-func getFile(ctx context.Context, source remote, file api.FileInfo, localPath string) error {
-	download := func(output io.Writer) error {
-		return source.sdk.Download(ctx, source.namespace.ID, file, io.MultiWriter(output, newProgressBar(file.Size, path.Base(file.Path))))
-	}
+func downloadFile(ctx context.Context, source remote, file api.FileInfo, output io.Writer) error {
+	return source.sdk.Download(ctx, source.namespace.ID, file, io.MultiWriter(output, newProgressBar(file.Size, path.Base(file.Path))))
+}
+
+// getFile downloads file, which is current at seq.
+func getFile(ctx context.Context, source remote, file api.FileInfo, seq api.Seq, localPath string) error {
+	download := func(output io.Writer) error { return downloadFile(ctx, source, file, output) }
 	if localPath == "-" {
 		return download(os.Stdout)
 	}
@@ -86,14 +91,23 @@ func getFile(ctx context.Context, source remote, file api.FileInfo, localPath st
 			return err
 		}
 	}
-	err := atomicfile.Write(localPath, mode, func(output *os.File) error {
-		if err := download(localfs.NewWritebackWriter(output)); err != nil {
-			return err
-		}
-		return os.Chtimes(output.Name(), time.Time{}, file.ModifiedTime)
-	})
+	logs, err := source.sdk.ListDatabaseLogs(ctx, source.namespace.ID, file, seq)
+	if err == nil {
+		err = checkLocalLogs(ctx, source, logs, file, localPath)
+	}
 	if err != nil {
 		return err
+	}
+	// The database comes first, because the local one must never be beside the new log.
+	for _, member := range append([]client.DatabaseLog{{FileInfo: file}}, logs...) {
+		if err := atomicfile.Write(localPath+member.Suffix, mode, func(output *os.File) error {
+			if err := downloadFile(ctx, source, member.FileInfo, localfs.NewWritebackWriter(output)); err != nil {
+				return err
+			}
+			return os.Chtimes(output.Name(), time.Time{}, member.ModifiedTime)
+		}); err != nil {
+			return err
+		}
 	}
 	return printResult(file, "Downloaded revision %d to %s.", file.Revision, localPath)
 }
