@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -112,6 +113,8 @@ func resolveLocalOrRemote(ctx context.Context, sdk *client.Client, argument stri
 			return remote{}, err
 		}
 		argument = fmt.Sprintf("%s:%s%s", binding.Namespace, rootPath, relativePath)
+	} else if errors.Is(err, syncer.ErrCopiedBinding) {
+		return remote{}, err
 	}
 	return resolveRemote(ctx, sdk, argument)
 }
@@ -137,6 +140,6 @@ func convertLocalPath(localPath string) (binding syncer.Binding, relativePath st
 	if err != nil {
 		return binding, "", err
 	}
-	binding, err = syncer.ReadBinding(root)
+	binding, err = syncer.ReadOwnBinding(root)
 	return binding, filepath.ToSlash(filepath.Join(directory, name)[len(root):]), err
 }

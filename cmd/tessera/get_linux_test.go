@@ -21,7 +21,7 @@ func TestGetDoesNotReplaceTheFileOfADescriptor(t *testing.T) {
 	require.NoError(t, os.Symlink(fmt.Sprint("/proc/self/fd/", report.Fd()), linkPath))
 	fmt.Fprint(report, "header,")
 	emptyFile := api.FileInfo{FileState: api.FileState{Kind: api.KindFile, ContentID: block.List{}.ContentID()}}
-	require.NoError(t, getFile(t.Context(), remote{sdk: &client.Client{}}, emptyFile, linkPath))
+	require.NoError(t, getFile(t.Context(), remote{sdk: &client.Client{}}, emptyFile, 0, linkPath))
 	fmt.Fprint(report, "footer")
 	content, err := os.ReadFile(report.Name())
 	require.NoError(t, err)

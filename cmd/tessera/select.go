@@ -20,11 +20,15 @@ func init() {
 			if err != nil {
 				return err
 			}
-			binding, err := syncer.ReadBinding(root)
+			directory, err := syncer.ResolvePath(arguments[0])
 			if err != nil {
 				return err
 			}
-			selection, err := flags.updateSelection(command.Context(), sdk, root, binding)
+			binding, err := syncer.ReadOwnBinding(root)
+			if err != nil {
+				return err
+			}
+			selection, err := flags.updateSelection(command.Context(), sdk, root, directory, binding)
 			if err == nil {
 				err = syncer.ChangeSelection(root, selection)
 			}

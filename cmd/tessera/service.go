@@ -158,6 +158,9 @@ func removeFromService(command *cobra.Command, home service.Home, arguments []st
 		if index := config.FindDirectory(paths...); index >= 0 {
 			config.Directories = slices.Delete(config.Directories, index, index+1)
 		} else if config.Drive.Mountpoint != "" && slices.Contains(paths, config.Drive.Mountpoint) {
+			if err := drive.RecordRemoval(drive.Config(config.Drive)); err != nil {
+				slog.Warn("a later drive cannot tell whether this cache directory has unsent changes", "error", err)
+			}
 			mountpoint, config.Drive = config.Drive.Mountpoint, service.Drive{}
 		} else {
 			return fmt.Errorf("the background service has no directory or drive at %s; \"tessera status\" lists them", givenPath)
@@ -239,7 +242,7 @@ func (f *syncFlags) addToService(command *cobra.Command) error {
 		for _, directory := range f.config.Directories {
 			entry := service.NewDirectory(directory, f.config)
 			if index := config.FindDirectory(entry.Path, entry.GivenPath); index >= 0 {
-				stored, err := syncer.ReadBinding(entry.Path)
+				stored, err := syncer.ReadOwnBinding(entry.Path)
 				isServed[entry.Path] = err == nil && stored.Namespace == entry.Namespace
 				config.Directories = slices.Delete(config.Directories, index, index+1)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -97,7 +98,11 @@ func printSyncStatus(report status.Report) error {
 func writeSyncStatus(output io.Writer, report status.Report) {
 	writeRow(output, report.Directory+": "+describeSyncState(report))
 	if report.Namespace != 0 { // A drive has several.
-		writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
+		summary := fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor)
+		if report.NamespaceName != "" {
+			summary += ", " + strings.TrimSuffix("from "+report.NamespaceName+":"+report.RemotePath, ":")
+		}
+		writeRow(output, summary)
 	}
 	if report.PollingReason != "" {
 		writeRow(output, "polling for local changes: "+report.PollingReason)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type syncFlags struct {
 	isBackground bool
 	selectionFlags
 	bandwidthFlags
+	// abort ends the command with an error.
+	abort context.CancelCauseFunc
 }
 
 func init() {
@@ -60,6 +63,8 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 	config := &f.config
 	ctx, stop := notifyOnHangup(command.Context())
 	defer stop()
+	ctx, f.abort = context.WithCancelCause(ctx)
+	defer f.abort(nil)
 	if len(arguments)%2 != 0 {
 		return newUsageError("namespace %q has no directory", arguments[len(arguments)-1])
 	}
@@ -91,6 +96,9 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 	}
 	go syncer.LimitMemory(ctx)
 	reports, err := syncer.Run(ctx, *config)
+	if cause := context.Cause(ctx); errors.Is(cause, errReusedName) {
+		return cause
+	}
 	if err != nil || !config.IsOnce {
 		return err
 	}
@@ -155,9 +163,9 @@ func (f *syncFlags) openDirectory(ctx context.Context, namespace, givenPath stri
 			return directory, err
 		}
 		if isBound && resolved.ID != binding.Namespace {
-			return directory, fmt.Errorf("%s is synced with namespace %s (%s), not %s", path, binding.NamespaceName, binding.Namespace, resolved.ID)
+			return directory, fmt.Errorf("%s is synced with namespace %s (%s), not %s", path, cmp.Or(binding.LatestName, binding.NamespaceName), binding.Namespace, resolved.ID)
 		}
-		binding.Namespace, binding.NamespaceName = resolved.ID, resolved.Name
+		binding.Namespace, binding.NamespaceName, binding.LatestName = resolved.ID, resolved.Name, ""
 	}
 	if err := f.checkOverlap(path, binding.Namespace, givenPath); err != nil {
 		return directory, err
@@ -165,8 +173,23 @@ func (f *syncFlags) openDirectory(ctx context.Context, namespace, givenPath stri
 	if err := bindSubdirectory(ctx, f.config.Client, &binding, isBound, remotePath); err != nil {
 		return directory, err
 	}
-	binding.Selection, err = f.updateSelection(ctx, f.config.Client, path, binding)
-	return syncer.Directory{Path: path, GivenPath: givenPath, Binding: binding}, err
+	if isBound && f.isBackground { // The service does not get the argument.
+		if err := checkTarget(ctx, f.config.Client, path, binding, namespace); err != nil {
+			return directory, err
+		}
+	}
+	binding.Selection, err = f.updateSelection(ctx, f.config.Client, path, path, binding)
+	directory = syncer.Directory{Path: path, GivenPath: givenPath, Binding: binding}
+	if isBound {
+		directory.CheckTarget = func(ctx context.Context, current syncer.Binding) error {
+			err := checkTarget(ctx, f.config.Client, path, current, namespace)
+			if errors.Is(err, errReusedName) {
+				f.abort(err)
+			}
+			return err
+		}
+	}
+	return directory, err
 }
 
 // checkOverlap skips the directory that is given as givenPath while it waits for its volume.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
@@ -35,10 +35,10 @@ func (f *selectionFlags) registerFlags(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("only", "all")
 }
 
-// updateSelection returns the selection of binding after the flags.
-func (f *selectionFlags) updateSelection(ctx context.Context, sdk *client.Client, root string, binding syncer.Binding) (selection syncer.Selection, err error) {
+// updateSelection returns the selection of binding after the flags, whose paths are relative to directory. That is root or is beneath it.
+func (f *selectionFlags) updateSelection(ctx context.Context, sdk *client.Client, root, directory string, binding syncer.Binding) (selection syncer.Selection, err error) {
 	for _, argument := range f.only {
-		path, err := parseNamespacePath(root, argument)
+		path, err := parseNamespacePath(root, directory, argument)
 		if err == nil && !slices.Contains(binding.OnlyPaths, path) {
 			err = checkLiteralPath(ctx, sdk, root, binding, path) // A mistyped path would sync nothing, and say "synced".
 		}
@@ -50,23 +50,25 @@ func (f *selectionFlags) updateSelection(ctx context.Context, sdk *client.Client
 	if !f.selectsAll && len(f.only) == 0 {
 		selection.OnlyPaths = binding.OnlyPaths
 	}
-	selection.ExcludedPaths, err = f.updateExclusions(ctx, sdk, root, binding)
+	selection.ExcludedPaths, err = f.updateExclusions(ctx, sdk, root, directory, binding)
 	return selection, err
 }
 
 // updateExclusions returns the exclusions of binding after --include and --exclude.
-func (f *selectionFlags) updateExclusions(ctx context.Context, sdk *client.Client, root string, binding syncer.Binding) ([]string, error) {
+func (f *selectionFlags) updateExclusions(ctx context.Context, sdk *client.Client, root, directory string, binding syncer.Binding) ([]string, error) {
 	excludedPaths := slices.Clone(binding.ExcludedPaths)
 	var includedPaths []string
 	listCopies := sync.OnceValue(func() map[string]string { return listConflictCopies(ctx, sdk, binding) })
 	for index, argument := range slices.Concat(f.included, f.excluded) {
-		path, err := parseNamespacePath(root, argument)
+		path, err := parseNamespacePath(root, directory, argument)
 		if err != nil {
 			return nil, err
 		}
 		previousCount := len(excludedPaths)
 		excludedPaths = slices.DeleteFunc(excludedPaths, func(excluded string) bool { return api.FoldName(excluded) == api.FoldName(path) })
-		if isNew := len(excludedPaths) == previousCount; isNew && strings.ContainsAny(path, "*?[") {
+		// The user deletes a synced copy next, so a mistyped exclusion would delete it for everyone. The first sync may exclude a future entry.
+		mustExist := index >= len(f.included) && binding.FormatVersion != 0
+		if isNew := len(excludedPaths) == previousCount; isNew && (mustExist || strings.ContainsAny(path, "*?[")) {
 			if err := checkLiteralPath(ctx, sdk, root, binding, path); err != nil {
 				return nil, err
 			}
@@ -131,10 +133,12 @@ func listConflictCopies(ctx context.Context, sdk *client.Client, binding syncer.
 	return originalPaths
 }
 
-// parseNamespacePath accepts a path relative to root, or an absolute path beneath it.
-func parseNamespacePath(root, argument string) (string, error) {
+// parseNamespacePath accepts a path relative to directory, or an absolute path beneath root. The result is relative to root.
+func parseNamespacePath(root, directory, argument string) (string, error) {
 	if parent, err := syncer.ResolvePath(filepath.Dir(filepath.Clean(argument))); err == nil && filepath.IsAbs(argument) && syncer.ContainsPath(root, parent) {
 		argument = filepath.Join(parent[len(root):], filepath.Base(argument))
+	} else if argument != "" && directory != root {
+		argument = filepath.Join(directory[len(root)+1:], argument)
 	}
 	path := strings.Trim(filepath.ToSlash(filepath.Clean(argument)), "/")
 	if err := api.ValidatePath(path); err != nil {
@@ -145,15 +149,19 @@ func parseNamespacePath(root, argument string) (string, error) {
 
 // checkLiteralPath refuses a path unless an entry has exactly that path.
 func checkLiteralPath(ctx context.Context, sdk *client.Client, root string, binding syncer.Binding, path string) error {
-	if _, err := os.Lstat(filepath.Join(root, path)); err == nil {
-		return nil
+	if filesystem, err := localfs.OpenRootForReading(root); err == nil { // Like sync, it follows no symlink.
+		defer filesystem.Close()
+		if _, err := filesystem.Stat(path); err == nil {
+			return nil
+		}
 	}
 	rootPath, err := binding.FindRemoteRoot(ctx, sdk)
 	if err == nil {
 		_, err = sdk.Stat(ctx, binding.Namespace, client.Query{Path: strings.TrimPrefix(rootPath+"/"+path, "/")})
 	}
 	if api.GetCode(err) == api.CodeNotFound {
-		return newUsageError("no entry has the path %q; --exclude, --include and --only take paths, and patterns belong in %s", path, ignore.FileName)
+		return newUsageError("no entry has the path %q in %s; --exclude, --include and --only take existing paths relative to DIRECTORY, and patterns belong in %s",
+			path, root, ignore.FileName)
 	}
 	return err
 }

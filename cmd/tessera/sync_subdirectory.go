@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
@@ -20,6 +21,9 @@ func bindSubdirectory(ctx context.Context, sdk *client.Client, binding *syncer.B
 	if remotePath != "" {
 		if err := api.ValidatePath(remotePath); err != nil {
 			return newUsageError("%q is not a path within the namespace: %w", remotePath, err)
+		}
+		if names.IsInPackage(remotePath) {
+			return newUsageError("%q is or is in a package, whose versions must not be mixed; sync the directory that contains the package, with --only", remotePath)
 		}
 		var err error
 		if root, err = sdk.Stat(ctx, binding.Namespace, client.Query{Path: remotePath}); api.GetCode(err) == api.CodeNotFound && !isBound {

@@ -35,6 +35,7 @@ var lifecycleScenarios = map[string]func(*testing.T, *laptop){
 			require.Equal(t, expected, info.Mode().Perm())
 		}
 
+		require.NoError(t, os.Mkdir(l.getPath("late/renders"), 0o755))
 		l.runCLI(0, "sync", "late", "late", "--background", "--exclude", "renders", "--max-deletes", "7")
 		l.killService()
 		l.writeFile("late/c", "3")

@@ -86,7 +86,7 @@ func TestStatusOfAStoppedClientWritesNoState(t *testing.T) {
 	database, err := statedb.Open(ben.stateFS, "", logger)
 	require.NoError(t, err)
 	defer database.Close()
-	inspector, err := engine.New(engine.Config{Options: ben.options, Database: database, Filesystem: ben.disk, Logger: logger, Now: w.getTime, IsReadOnly: true}, inbox.New())
+	inspector, err := engine.New(engine.Config{Options: ben.options, Namespace: w.namespace, Database: database, Filesystem: ben.disk, Logger: logger, Now: w.getTime, IsReadOnly: true}, inbox.New())
 	require.NoError(t, err)
 	report, err := inspector.BuildOfflineReport()
 	require.NoError(t, err)

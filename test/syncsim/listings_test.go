@@ -163,7 +163,7 @@ func TestOnlySelectedDirectoriesAndTheirAncestorsAreListed(t *testing.T) {
 	require.ElementsMatch(t, []string{"archive", "job", "job/cut", "job/cut/a", "job/raw"}, ben.listStoredRemotePaths())
 	ben.startClient()
 	w.runUntilSynced()
-	ben.engine.SetSelection(nil, nil)
+	require.NoError(t, ben.engine.SetSelection(nil, nil))
 	w.requireConvergence()
 }
 

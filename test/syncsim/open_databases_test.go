@@ -53,14 +53,14 @@ func TestIgnoredLogKeepsItsDatabase(t *testing.T) {
 
 func TestSaveOfADatabaseWhoseLogIsExcludedIsBlocked(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
-	w.devices[1].options.OnlyPaths = []string{"db"}
+	w.devices[1].options.ExcludedPaths = []string{"db-wal"}
 	ana, ben := w.startWithFiles(snapshot{"db": formatDatabase("")})
 	ana.writeFile("db-wal", "log")
 	w.runUntilSynced()
 	ben.editFile("db", formatDatabase("ben"))
 	w.runFor(10 * time.Second)
 	require.Equal(t, status.Blocked, ben.engine.BuildReport().State)
-	ben.engine.SetSelection(nil, nil)
+	require.NoError(t, ben.engine.SetSelection(nil, nil))
 	require.Equal(t, snapshot{"db": formatDatabase(""), "db-wal": "log", formatCopyName("db", "ben", ""): formatDatabase("ben")}, w.requireConvergence())
 }
 

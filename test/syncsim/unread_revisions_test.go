@@ -69,9 +69,9 @@ func TestRevisionStaysUnreadUntilItIsRead(t *testing.T) {
 			w.requireConvergence()
 		},
 		"exclusion": func(w *world, _ *server, _, ben *device) {
-			ben.engine.SetSelection([]string{"job"}, nil)
+			require.NoError(t, ben.engine.SetSelection([]string{"job"}, nil))
 			w.runUntilSynced()
-			ben.engine.SetSelection(nil, nil)
+			require.NoError(t, ben.engine.SetSelection(nil, nil))
 			w.requireConvergence()
 		},
 		"new history": func(w *world, simulated *server, _, _ *device) {

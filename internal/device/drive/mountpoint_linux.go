@@ -62,15 +62,18 @@ func resolveDirectories(config Config) (mountpoint, stateDirectory string, err e
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", "", fmt.Errorf("the mount point must be an empty directory: %w", err)
 	}
-	return mountpoint, stateDirectory, nil
+	return mountpoint, stateDirectory, checkFormerCaches(mountpoint, stateDirectory)
 }
+
+// lockName is in the state directory.
+const lockName = "lock"
 
 // lockStateDirectory creates directory, and excludes other drives until the result is closed.
 func lockStateDirectory(directory string) (*flock.Flock, error) {
 	if err := atomicfile.CreateDirectory(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the cache directory: %w", err)
 	}
-	lock := flock.New(filepath.Join(directory, "lock"))
+	lock := flock.New(filepath.Join(directory, lockName))
 	isLocked, err := lock.TryLock()
 	if err == nil && !isLocked {
 		err = fmt.Errorf("the cache directory %s is in use by another drive; a second drive needs its own --cache-directory", directory)

@@ -65,6 +65,9 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 	if d.stateInfo, err = os.Stat(d.stateDirectory); err != nil {
 		return err
 	}
+	if err := recordStateDirectory(d.mountpoint, d.stateDirectory); err != nil {
+		d.logger.Warn("a later start cannot tell whether it has this cache directory", "error", err)
+	}
 	d.cacheSize = cmp.Or(config.CacheSize, DefaultCacheSize)
 	d.budget = stub.NewBudget(getBudgetLimit(d.cacheSize))
 	d.throttle = newWriteThrottle(d.stateDirectory, d.measureReclaimableSpace, d.adjustCacheSize)

@@ -18,3 +18,6 @@ func ResolveConfig(config Config) (Config, error) { return config, ErrUnsupporte
 
 // RemoveStaleMount does nothing.
 func RemoveStaleMount(string) error { return nil }
+
+// RecordRemoval does nothing.
+func RecordRemoval(Config) error { return nil }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/names"
 )
 
@@ -33,13 +34,15 @@ func isWithin(entryPath, ancestorPath string) bool {
 	return hasPrefix && (remainder == "" || remainder[0] == '/')
 }
 
+// isSelected takes the files of a group, such as a database and its log, together.
 func (r Rules) isSelected(entryPath string, isDirectory bool) bool {
 	if len(r.onlyPaths) == 0 || entryPath == FileName {
 		return true
 	}
 	foldedPath := api.FoldName(entryPath)
+	primaryPath := companions.GetPrimaryPath(foldedPath)
 	return slices.ContainsFunc(r.onlyPaths, func(onlyPath string) bool {
-		return isWithin(foldedPath, onlyPath) || isDirectory && isWithin(onlyPath, foldedPath)
+		return isWithin(foldedPath, onlyPath) || isDirectory && isWithin(onlyPath, foldedPath) || !isDirectory && companions.GetPrimaryPath(onlyPath) == primaryPath
 	})
 }
 

@@ -28,7 +28,9 @@ type Rules struct {
 	// Problem describes the first line of the pattern file that may not mean what its author intended, or is nil.
 	Problem       error
 	patterns      []pattern
-	former        *Rules   // See WithFormerPatterns.
+	former        *Rules // See WithFormerPatterns.
+	project       *Rules // See WithProjectPatterns.
+	rootPath      string
 	excludedPaths []string // Case-folded.
 	onlyPaths     []string // Case-folded.
 }
@@ -64,6 +66,13 @@ func (r Rules) WithFormerPatterns(former *Rules) Rules {
 	return r
 }
 
+// WithProjectPatterns returns a copy of r, for the subdirectory rootPath of a namespace, that also ignores
+// what the patterns at the top of that namespace do. project may be nil.
+func (r Rules) WithProjectPatterns(project *Rules, rootPath string) Rules {
+	r.project, r.rootPath = project, rootPath
+	return r
+}
+
 // IsIgnored reports whether path or one of its ancestors is ignored. No pattern matches the pattern
 // file, and a conflict copy is matched and selected under the name of its original.
 func (r Rules) IsIgnored(path string, isDirectory bool) bool {
@@ -76,6 +85,9 @@ func (r Rules) IsIgnored(path string, isDirectory bool) bool {
 		return true
 	}
 	originalPath := names.RemoveConflictLabels(path)
+	if r.project != nil && originalPath != FileName && r.project.IsIgnored(r.rootPath+"/"+path, isDirectory) {
+		return true
+	}
 	isSelected := r.isSelected(path, isDirectory) || r.isSelected(originalPath, isDirectory)
 	if isExcluded := r.isExcluded(path) || isOmittedInRecovered(path, isDirectory, r.matchExclusions) || originalPath != path && r.isExcludedInOriginal(path) || !isSelected || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 || originalPath == FileName && !isDirectory {
 		return isExcluded

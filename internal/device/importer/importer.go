@@ -21,7 +21,6 @@ import (
 	"hash/maphash"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -128,7 +127,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 }
 
 func (r *run) prepare(ctx context.Context) (err error) {
-	if slices.ContainsFunc(strings.Split(r.RemotePath, "/"), names.IsPackage) {
+	if names.IsInPackage(r.RemotePath) {
 		return fmt.Errorf("the destination %q is or is in a package, whose versions must not be mixed; import the directory that contains the package", r.RemotePath)
 	}
 	if r.rules, err = r.loadRules(); err != nil {

@@ -14,6 +14,11 @@ func isSharedMemoryIndex(name string) bool { return strings.HasSuffix(path.Ext(n
 // IsPackage reports whether a directory called name is one document, whose files are valid only together.
 func IsPackage(name string) bool { return companions.IsPackageExtension(getPackageExtension(name)) }
 
+// IsInPackage reports whether the directory at directoryPath is a package or is inside one.
+func IsInPackage(directoryPath string) bool {
+	return slices.ContainsFunc(strings.Split(directoryPath, "/"), IsPackage)
+}
+
 // getPackageExtension drops the label of a name such as ".git (conflict ana laptop 2027-01-08)".
 func getPackageExtension(name string) string {
 	if strings.HasSuffix(name, ")") {

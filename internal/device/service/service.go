@@ -164,9 +164,24 @@ func (s *service) applyConfigLocked() {
 	}
 }
 
+// removeUnstartedHandles makes the next reload retry at once the directories that have failed to start, because a command may have bound them again.
+func (s *service) removeUnstartedHandles() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for entry, handle := range s.handles {
+		if handle.GetLastReport().State == status.Paused && !ipc.IsListening(entry.Path) {
+			handle.Remove()
+			delete(s.handles, entry)
+		}
+	}
+}
+
 func (s *service) handleRequest(request ipc.Request) Overview {
 	switch request {
-	case Reload, UpdateLogin:
+	case Reload:
+		s.removeUnstartedHandles()
+		s.reload()
+	case UpdateLogin:
 		s.reload()
 	case stopRequest:
 		s.stop()

@@ -84,6 +84,9 @@ type Report struct {
 	State     State           `json:"state"`
 	Reason    string          `json:"reason,omitempty"`
 	Cursor    api.Seq         `json:"cursor"`
+	// NamespaceName and RemotePath are as of the last connection. RemotePath is empty if the whole namespace is synced.
+	NamespaceName string `json:"namespace_name,omitempty"`
+	RemotePath    string `json:"remote_path,omitempty"`
 	// PollingReason is set if the client polls because it cannot watch the directory.
 	PollingReason string `json:"polling_reason,omitempty"`
 	// VerificationNumber is set while the client compares the disk with its state for this request.

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,15 +9,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
-// formatVersion covers everything in the state directory. Versions 2 to 5 only add fields, keys and files, so an earlier one opens as it is.
-const formatVersion = 5
+// formatVersion covers everything in the state directory. Versions 2 to 6 only add fields, keys and files, so an earlier one opens as it is.
+const formatVersion = 6
 
 // Entries of the state directory.
 const (
@@ -33,11 +36,29 @@ var ErrNotSynced = errors.New("not a synced directory")
 type Binding struct {
 	FormatVersion int             `json:"format_version"`
 	Namespace     api.NamespaceID `json:"namespace"`
-	NamespaceName string          `json:"namespace_name"`
+	// NamespaceName is the name by which the user named the namespace, and LatestName the one that it had at the last connection.
+	NamespaceName string `json:"namespace_name"`
+	LatestName    string `json:"latest_name,omitempty"`
 	// RootID is the synced directory of the namespace, or 0 for all of it. RootPath is the path by which the user named it.
 	RootID   api.FileID `json:"root_id,omitempty"`
 	RootPath string     `json:"root_path,omitempty"`
+	// FirstRootID is the first RootID, if a cluster restore has replaced that.
+	FirstRootID api.FileID `json:"first_root_id,omitempty"`
+	// DirectoryIdentity is getDirectoryIdentity of the directory in which the binding was written.
+	DirectoryIdentity uint64 `json:"directory_identity,omitempty"`
 	Selection
+}
+
+// FormatRemote returns the NAMESPACE[:PATH] with which the user bound the directory.
+func (b Binding) FormatRemote() string {
+	return strings.TrimSuffix(b.NamespaceName+":"+b.RootPath, ":")
+}
+
+func (b Binding) getLatestName() string { return cmp.Or(b.LatestName, b.NamespaceName) }
+
+// describeRemote completes a report of the engine, which knows no name, and a path only after a connection.
+func (b Binding) describeRemote(report *status.Report) {
+	report.NamespaceName, report.RemotePath = b.getLatestName(), cmp.Or(report.RemotePath, b.RootPath)
 }
 
 // FindRemoteRoot returns the current path of the synced directory in its namespace. That of the root is empty.
@@ -66,7 +87,7 @@ func ReadBinding(directory string) (binding Binding, err error) {
 }
 
 func writeBinding(directory Directory) error {
-	directory.FormatVersion = formatVersion
+	directory.FormatVersion, directory.DirectoryIdentity = formatVersion, getDirectoryIdentity(directory.Path)
 	return atomicfile.WriteJSON(directory.getStatePath(bindingName), directory.Binding)
 }
 

@@ -257,7 +257,7 @@ func Bind(directory Directory) error {
 
 // reloadBinding replaces the binding of a directory that must exist already.
 func (s *supervisor) reloadBinding() error {
-	binding, err := ReadBinding(s.directory.Path)
+	binding, err := s.directory.readOwnBinding()
 	if err == nil && binding.Namespace != s.directory.Namespace {
 		err = fmt.Errorf("%s is synced with namespace %s, expected %s", s.directory.Path, binding.Namespace, s.directory.Namespace)
 	}

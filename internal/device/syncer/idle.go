@@ -33,6 +33,12 @@ type idleRecord struct {
 	Report        status.Report `json:"report"`
 }
 
+// IsIdle reports whether the directory at path has an idle record, and so nothing to send.
+func IsIdle(path string) bool {
+	_, err := os.Stat(getStatePath(path, idleRecordName))
+	return err == nil
+}
+
 // getUseNumber returns the number of uses so far, and whether the last one ended at least idleTimeout ago.
 func (h *Handle) getUseNumber(idleTimeout time.Duration) (useNumber uint64, isUnused bool) {
 	h.mutex.Lock()

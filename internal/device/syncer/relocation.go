@@ -24,6 +24,6 @@ func (s *supervisor) findRelocation() bool {
 		return false
 	}
 	s.logger.Info("the directory has another location", "path", path)
-	s.relocation = &Directory{Path: path, GivenPath: givenPath, Binding: binding, MustExist: s.directory.MustExist, Settings: s.directory.Settings}
+	s.relocation = &Directory{Path: path, GivenPath: givenPath, Binding: binding, CheckTarget: s.directory.CheckTarget, MustExist: s.directory.MustExist, Settings: s.directory.Settings}
 	return true
 }

@@ -1,15 +1,23 @@
 package syncer
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 
 	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/localdb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
 // selectPrefix starts an ipc.Request that continues with the JSON form of a Selection.
@@ -22,7 +30,11 @@ type Selection struct {
 	OnlyPaths []string `json:"only_paths,omitempty"`
 }
 
-// ChangeSelection stores selection for directory, a result of FindRoot. A running client applies it at once.
+func (s Selection) equalPaths(other Selection) bool {
+	return slices.Equal(s.ExcludedPaths, other.ExcludedPaths) && slices.Equal(s.OnlyPaths, other.OnlyPaths)
+}
+
+// ChangeSelection applies selection to the state of directory, a result of FindRoot, and stores it. A running client does that itself.
 func ChangeSelection(directory string, selection Selection) error {
 	encoded, err := json.Marshal(selection)
 	if err != nil {
@@ -32,7 +44,7 @@ func ChangeSelection(directory string, selection Selection) error {
 	if errors.Is(err, ipc.ErrNotRunning) {
 		return storeSelection(directory, selection)
 	}
-	if err == nil && (!slices.Equal(report.ExcludedPaths, selection.ExcludedPaths) || !slices.Equal(report.OnlyPaths, selection.OnlyPaths)) {
+	if err == nil && !selection.equalPaths(Selection{report.ExcludedPaths, report.OnlyPaths}) {
 		err = fmt.Errorf("the client of %s is %s and has not yet applied the selection; check \"tessera status\"", directory, report.State)
 	}
 	return err
@@ -45,11 +57,38 @@ func storeSelection(directory string, selection Selection) error {
 	} else if !isLocked {
 		return fmt.Errorf("%s is in use by a tessera sync that does not answer", directory)
 	}
-	binding, err := ReadBinding(directory)
-	if binding.Selection = selection; err == nil {
-		err = writeBinding(Directory{Path: directory, Binding: binding})
+	stopped := Directory{Path: directory}
+	var err error
+	if stopped.Binding, err = ReadBinding(directory); err == nil {
+		stopped.Selection, err = applyStoppedSelection(stopped, selection)
+	}
+	if err == nil {
+		err = writeBinding(stopped)
 	}
 	return errors.Join(err, lock.Close())
+}
+
+// applyStoppedSelection is engine.SetSelection for a directory whose process lock the caller holds. The caller stores the result.
+func applyStoppedSelection(directory Directory, selection Selection) (applied Selection, err error) {
+	if err := writeBinding(directory); err != nil { // It raises the format version before the state is written.
+		return applied, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), statusLockTimeout)
+	defer cancel()
+	config := engine.Config{Options: engine.NewDefaultOptions(), Logger: slog.Default(), StartJob: func(job func()) { job() }}
+	config.KeepsLocalNames = true // The last run may have had --once.
+	stateFS := &localdb.FailStopFS{FS: vfs.Default}
+	opened, err := workspaceOpener{directory: directory, stateFS: stateFS, config: config, inbox: inbox.New()}.openWorkspace(ctx)
+	if errors.Is(err, statedb.ErrCorrupt) && stateFS.GetFailure() == nil {
+		return selection, nil // The next session rebuilds the state, which deletes nothing.
+	} else if err != nil {
+		return applied, cmp.Or(stateFS.GetFailure(), err)
+	}
+	if err = opened.engine.SetSelection(selection.ExcludedPaths, selection.OnlyPaths); err == nil {
+		err = opened.engine.Stop()
+	}
+	applied.ExcludedPaths, applied.OnlyPaths = opened.engine.GetSelection()
+	return applied, errors.Join(err, opened.Close())
 }
 
 // applySelection does nothing unless request is a valid result of ChangeSelection.
@@ -59,7 +98,9 @@ func (s *session) applySelection(request ipc.Request) error {
 	if isValid := isSelection && json.Unmarshal([]byte(encoded), &selection) == nil; !isValid {
 		return nil
 	}
-	s.directory.Selection = selection
-	s.engine.SetSelection(selection.ExcludedPaths, selection.OnlyPaths)
+	if err := s.engine.SetSelection(selection.ExcludedPaths, selection.OnlyPaths); err != nil {
+		return err
+	}
+	s.directory.ExcludedPaths, s.directory.OnlyPaths = s.engine.GetSelection()
 	return writeBinding(s.directory)
 }

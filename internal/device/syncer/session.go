@@ -96,12 +96,15 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 	}
 	config.StoreRootID = func(rootID api.FileID) error {
 		directory := s.directory
-		directory.RootID = rootID
+		directory.RootID, directory.FirstRootID = rootID, directory.getFirstRootID()
 		err := writeBinding(directory)
 		if err == nil { // claimDirectory discards the state if the two differ.
-			s.directory.RootID = rootID
+			s.directory.RootID, s.directory.FirstRootID = rootID, directory.FirstRootID
 		}
 		return err
+	}
+	if s.directory.Frontend == nil {
+		config.CheckBinding = s.checkBinding
 	}
 	config.IsConfirmed, s.hasStarted = config.IsConfirmed && !s.hasStarted, true
 	stateFS := &localdb.FailStopFS{FS: s.stateFS}
@@ -139,6 +142,22 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 	}
 	if err == nil && current.hasStaleLogin() {
 		return errLoginReplaced
+	}
+	return err
+}
+
+// checkBinding also stores the current name of the namespace, for status.
+func (s *supervisor) checkBinding(ctx context.Context) error {
+	if s.directory.CheckTarget != nil {
+		if err := s.directory.CheckTarget(ctx, s.directory.Binding); err != nil {
+			return err
+		}
+		s.directory.CheckTarget = nil
+	}
+	namespace, err := s.config.Client.GetNamespace(ctx, s.directory.Namespace)
+	if err == nil && namespace.Name != s.directory.getLatestName() {
+		s.directory.LatestName = namespace.Name
+		_ = writeBinding(s.directory) // Only the status of a stopped client needs it.
 	}
 	return err
 }
@@ -243,6 +262,7 @@ func (s *session) executeRequest(ctx context.Context, pending request) error {
 	if err := s.engine.UpdateLocalTree(); err != nil {
 		return err
 	}
+	s.engine.RequestDeselectionSearch()
 	// Notifications miss some writes, so only a verification can show that everything is synced.
 	if s.publishReport(); s.lastReport.Load().State == status.Synced && s.verificationCount.Load() < pending.verificationNumber {
 		s.isVerifying.Store(true)
@@ -261,6 +281,7 @@ func (s *session) executeRequest(ctx context.Context, pending request) error {
 func (s *session) publishReport() {
 	startTime := time.Now()
 	report, previous := s.engine.BuildReport(), s.lastReport.Load()
+	s.directory.describeRemote(&report)
 	s.reportTime = time.Now().Add(max(pollInterval, reportIdleFactor*time.Since(startTime)))
 	if err := s.watcher.GetFailure(); err != nil && !s.config.IsOnce {
 		if report.PollingReason = err.Error(); previous.PollingReason == "" {

@@ -175,14 +175,18 @@ func (s *supervisor) claimDirectory() (*flock.Flock, error) {
 		return nil, fmt.Errorf("%s is in use by another tessera sync, or by the background service", s.directory.Path)
 	}
 	binding := s.directory.Binding
-	binding.FormatVersion = formatVersion
+	binding.FormatVersion, binding.DirectoryIdentity = formatVersion, getDirectoryIdentity(s.directory.Path)
 	stored, err := ReadBinding(s.directory.Path)
 	if errors.Is(err, atomicfile.ErrUnsupportedFormat) {
 		return nil, errors.Join(err, lock.Close())
 	}
-	// The state does not name its namespace, so it is valid only with its binding.
+	// A state of version 5 or lower does not name its namespace, so it is valid only with its binding.
 	if errors.Is(err, ErrNotSynced) || err == nil && (stored.Namespace != binding.Namespace || stored.RootID != binding.RootID) {
 		if err := os.RemoveAll(s.directory.getStatePath(databaseName)); err != nil {
+			return nil, errors.Join(err, lock.Close())
+		}
+	} else if err == nil && !stored.equalPaths(binding.Selection) {
+		if s.directory.Selection, err = applyStoppedSelection(Directory{Path: s.directory.Path, Binding: stored}, binding.Selection); err != nil {
 			return nil, errors.Join(err, lock.Close())
 		}
 	}
@@ -205,7 +209,10 @@ func (s *supervisor) awaitDirectory(ctx context.Context, reason error, delay tim
 	for ; wait.Sleep(ctx, delay) == nil && !s.findRelocation(); delay = healthCheckInterval {
 		if binding, err := ReadBinding(s.directory.Path); err == nil && binding.Namespace == s.directory.Namespace {
 			if s.directory.MustExist {
-				s.directory.Binding = binding
+				if err := s.reloadBinding(); err != nil {
+					s.sessionError.Store(&err)
+					continue
+				}
 			}
 			if lock, err := s.claimDirectory(); err == nil {
 				if errors.Is(reason, errRootMissing) {

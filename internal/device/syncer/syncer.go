@@ -35,6 +35,8 @@ type Directory struct {
 	// Reopen is set, and Binding has only a namespace, if the directory's volume is missing; see FindMissingVolume.
 	// It returns the directory once that has returned.
 	Reopen func(ctx context.Context) (Directory, error)
+	// CheckTarget, if set, runs at each connection until it has succeeded. Nothing is exchanged with the server before that.
+	CheckTarget func(ctx context.Context, binding Binding) error
 	// MustExist makes a directory without a binding of Namespace an error. The rest of Binding is then read from the directory.
 	MustExist bool
 	// Settings, if set, replaces that of Config.

@@ -37,6 +37,8 @@ type volumeRecord struct {
 	FormatVersion int             `json:"format_version"`
 	Path          string          `json:"path"`
 	Namespace     api.NamespaceID `json:"namespace"`
+	// RootID is Binding.getFirstRootID, or 0 in a record of an earlier release.
+	RootID api.FileID `json:"root_id,omitempty"`
 	volume
 }
 
@@ -75,7 +77,7 @@ func (d Directory) recordVolume() error {
 	if err != nil {
 		return err
 	}
-	record := volumeRecord{volumeFormatVersion, d.Path, d.Namespace, current}
+	record := volumeRecord{volumeFormatVersion, d.Path, d.Namespace, d.getFirstRootID(), current}
 	var failures []error
 	registries := listRegistries(volumeRegistry)
 	for _, registry := range registries {

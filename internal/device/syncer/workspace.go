@@ -76,7 +76,7 @@ func (o workspaceOpener) openWorkspace(ctx context.Context) (_ *workspace, err e
 	opened.resources = append(opened.resources, opened.filesystem)
 	config := o.config
 	config.Namespace, config.ExcludedPaths, config.Filesystem, config.Now = o.directory.Namespace, o.directory.ExcludedPaths, opened.filesystem, time.Now
-	config.RootID, config.OnlyPaths = o.directory.RootID, o.directory.OnlyPaths
+	config.RootID, config.FirstRootID, config.OnlyPaths = o.directory.RootID, o.directory.getFirstRootID(), o.directory.OnlyPaths
 	openDatabase := statedb.Open
 	if config.IsReadOnly {
 		openDatabase = statedb.OpenReadOnly
@@ -145,7 +145,7 @@ func GetStatus(ctx context.Context, directory string) (status.Report, error) {
 }
 
 func inspectStoppedClient(ctx context.Context, directory string, buildReport func(*engine.Engine) (status.Report, error)) (status.Report, error) {
-	binding, err := ReadBinding(directory)
+	binding, err := ReadOwnBinding(directory)
 	if err != nil {
 		return status.Report{}, err
 	}
@@ -159,5 +159,6 @@ func inspectStoppedClient(ctx context.Context, directory string, buildReport fun
 	}
 	report, err := buildReport(opened.engine)
 	report.Directory = directory
+	binding.describeRemote(&report)
 	return report, errors.Join(err, opened.Close())
 }

@@ -56,6 +56,9 @@ func (m *Manager) HashFiles(ctx context.Context, files []*File, now time.Time, s
 			if file.blocks, err = m.hashRevision(ctx, file, source, info.Size); err != nil {
 				return err
 			}
+			if err = localfs.CheckEnd(source, info.Size); err != nil {
+				return err
+			}
 			file.Content.ID = file.blocks.ContentID()
 			if err = m.adoptKnownVersion(ctx, file, source); err == nil {
 				m.examineRewrite(ctx, file, source, now)

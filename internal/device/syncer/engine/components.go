@@ -106,12 +106,13 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Database: config.Database, Filesystem: config.Filesystem, Logger: config.Logger,
 		Now: config.Now, MaxConcurrentFsyncs: config.MaxConcurrentFsyncs, IsReadOnly: config.IsReadOnly, Stubs: config.Stubs,
 	})
-	e.session = &remote.Session{State: e.state, Server: config.Server, Now: config.Now, Namespace: config.Namespace}
+	e.session = &remote.Session{State: e.state, Server: config.Server, Now: config.Now, Namespace: config.Namespace, CheckBinding: config.CheckBinding}
 	e.selection = &selection.Selection{
 		Trees: e.trees, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Filesystem: config.Filesystem,
 		StoreExclusions: config.StoreExclusions, StoreOnlyPaths: config.StoreOnlyPaths, ExcludedPaths: config.ExcludedPaths, OnlyPaths: config.OnlyPaths,
 	}
 	e.selection.SetPatterns(e.scanner.Rules)
+	e.selection.SetProjectPatterns(state.ProjectPatterns, state.RootPath)
 	e.copies = copies.NewRegistry(copies.Config{
 		Trees: e.trees, State: e.state, Queue: e.queue, Store: e.store, Session: e.session, Logger: config.Logger, Now: config.Now,
 	})
@@ -134,6 +135,10 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Volumes: e.volumes, Filesystem: config.Filesystem, Now: config.Now, Delays: config.Delays, RemovalDelay: config.RemovalDelay,
 	})
 	e.predecessors = predecessors.NewLog(predecessors.Config{Trees: e.trees, State: e.state, Database: config.Database})
+	e.scanner.OnOmission, e.scanner.GetHistoryID = e.predecessors.RecordOmission, func() string { return state.HistoryID }
+	if config.Stubs == nil { // A drive has no selection, and its ignored stubs have rules of their own.
+		e.scanner.Bases = &state.OmittedBases
+	}
 	e.holds = holds.NewGuard(holds.Config{
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Transfers: e.transfers, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store,
 		Session: e.session, Copies: e.copies, Accesses: e.accesses, Volumes: e.volumes, Predecessors: e.predecessors, Database: config.Database,

@@ -32,7 +32,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/remote"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
-	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
@@ -73,11 +72,15 @@ type Config struct {
 	Options
 	Namespace api.NamespaceID
 	// RootID is the directory of the namespace that is synced, or 0 for all of it.
-	RootID     api.FileID
-	Server     Server
-	Filesystem localfs.Filesystem
-	Database   *statedb.Database
-	Logger     *slog.Logger
+	RootID api.FileID
+	// FirstRootID identifies the binding together with Namespace. A state that has others is corrupt.
+	FirstRootID api.FileID
+	// CheckBinding, if set, must succeed before anything is exchanged with the server.
+	CheckBinding func(ctx context.Context) error
+	Server       Server
+	Filesystem   localfs.Filesystem
+	Database     *statedb.Database
+	Logger       *slog.Logger
 	// Now returns the current time.
 	Now func() time.Time
 	// StartJob runs job later or concurrently. The owner waits for all jobs before it closes Database.
@@ -132,14 +135,15 @@ type Engine struct {
 	components
 	config Config
 
-	// deselectedEdits is the last result of the scanner, and nextVerificationCount the one that outdates it.
-	deselectedEdits       []scanner.DeselectedEdit
-	nextVerificationCount int
+	deselection deselectionSearch
 }
 
 // New loads the state and returns an engine whose first step scans the whole directory.
 func New(config Config, inbox *inbox.Inbox) (*Engine, error) {
 	state, err := config.Database.Load()
+	if err == nil {
+		err = state.Claim(config.Namespace, config.FirstRootID)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -317,11 +321,6 @@ func (e *Engine) Stop() error {
 
 // UpdateLocalTree applies the accesses and changes that applications have made. RunStep calls it.
 func (e *Engine) UpdateLocalTree() error { return e.local.UpdateLocalTree() }
-
-// SetSelection replaces ExcludedPaths and OnlyPaths. The caller stores them.
-func (e *Engine) SetSelection(excludedPaths, onlyPaths []string) {
-	e.selection.SetSelection(excludedPaths, onlyPaths)
-}
 
 // SetPinned pins or unpins the entry at the local path entryPath of an on-demand directory, durably.
 func (e *Engine) SetPinned(entryPath string, isPinned bool) error {

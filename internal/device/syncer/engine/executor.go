@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/install"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/jobs"
@@ -108,6 +109,16 @@ func (e *Engine) finishNode(node *tree.Node) {
 
 // prepareAction returns an error if action cannot be executed yet.
 func (e *Engine) prepareAction(ctx context.Context, action planner.Action) error {
+	switch action.Kind {
+	case planner.Upload, planner.UploadPackage, planner.CommitUploaded, planner.MoveRemote, planner.VacateRemote, planner.DeleteRemote:
+		if e.state.RootPath != "" && names.IsInPackage(e.state.RootPath) {
+			return fmt.Errorf("the synced directory %q is or is in a package, whose versions must not be mixed; sync the directory that contains the package, with --only", e.state.RootPath)
+		}
+	case planner.Download, planner.DownloadPackage, planner.DownloadGroup:
+		if err := e.rules.CheckDownloadable(ctx, action.Node); err != nil {
+			return err
+		}
+	}
 	switch action.Kind {
 	case planner.SetBase:
 		return e.verifyNewBase(action.Node, action.Base)

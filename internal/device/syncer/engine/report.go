@@ -9,7 +9,6 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/status"
-	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -56,7 +55,7 @@ func (e *Engine) FindOverwrites(fileIDs []api.FileID) (map[api.FileID]status.Ove
 // BuildReport returns the current status. Its cost is linear in the number of entries.
 func (e *Engine) BuildReport() status.Report {
 	report := status.Report{
-		Namespace: e.config.Namespace, Cursor: e.state.Cursor,
+		Namespace: e.config.Namespace, RemotePath: e.state.RootPath, Cursor: e.state.Cursor,
 		HeldDeletionCount: e.holds.CountHeldDeletions(), HeldRewriteCount: e.holds.CountHeldRewrites(), ConflictCopyCount: e.copies.CountCreatedCopies(),
 		UploadedBytes: e.transfers.UploadedBytes.Load(), DownloadedBytes: e.transfers.DownloadedBytes.Load(),
 	}
@@ -94,22 +93,6 @@ func (e *Engine) BuildReport() status.Report {
 	})
 	report.State, report.Reason = e.summarizeReport(report)
 	return report
-}
-
-// reportDeselectedEdits walks the deselected entries only when the result decides the state: they may be far more than the synced ones.
-func (e *Engine) reportDeselectedEdits(report *status.Report) {
-	isBlocking := func(edit scanner.DeselectedEdit) bool { return !edit.IsExcluded }
-	isOutdated := e.local.CountVerifications() >= e.nextVerificationCount || slices.ContainsFunc(e.deselectedEdits, isBlocking)
-	if state, _ := e.summarizeReport(*report); isOutdated && (state == status.Synced || state == status.Blocked) {
-		e.deselectedEdits, e.nextVerificationCount = e.scanner.ListDeselectedEdits(), e.local.CountVerifications()+1
-	}
-	for _, edit := range e.deselectedEdits {
-		if isBlocking(edit) {
-			report.AddBlocked(edit.Path, "changed here after --only stopped selecting it; select it again to upload it, or --exclude it")
-		} else {
-			report.AddLocalOnly(edit.Path, "changed here, and is not uploaded because it is excluded")
-		}
-	}
 }
 
 func (e *Engine) reportUnsyncedNode(report *status.Report, node *tree.Node) {

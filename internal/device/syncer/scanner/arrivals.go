@@ -88,7 +88,7 @@ func (s *Scanner) attachArrivals(listArrivedDirectories func() map[uint64]bool) 
 	for _, entry := range unmatched {
 		node := s.findNode(entry, entry.info.Kind != localfs.KindDirectory)
 		if node == nil || node.IsDirectory() && s.vanished[node.Fingerprint.Identity] == node && listArrivedDirectories()[node.Fingerprint.Identity] {
-			node = s.trees.AddNode(entry.info.Kind)
+			node = s.addNode(entry)
 		}
 		s.attachNode(node, entry, listArrivedDirectories)
 	}

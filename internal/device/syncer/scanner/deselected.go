@@ -2,7 +2,6 @@ package scanner
 
 import (
 	"maps"
-	"math"
 	"path"
 	"slices"
 	"strings"
@@ -12,11 +11,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-// Deselections records where synced files remained on disk when the selection stopped covering them. A key is the path of
+// Deselections records where files remained on disk when the selection stopped covering them. A key is the path of
 // a directory, or that path with a trailing slash for single files in it.
 type Deselections map[string]tree.Deselection
 
-// DeselectedEdit is a file that was written after it, or its directory, was deselected.
+// DeselectedEdit is a deselected file with a change that the server lacks.
 type DeselectedEdit struct {
 	Path string
 	// IsExcluded means that an exclusion names the file or an ancestor. Otherwise it is merely outside the selected paths.
@@ -25,29 +24,21 @@ type DeselectedEdit struct {
 
 // isDeselected is false for an entry that a pattern ignores.
 func (s *Scanner) isDeselected(entryPath string, isDirectory bool) bool {
-	return s.Rules.IsIgnored(entryPath, isDirectory) && !s.Rules.WithExclusions(nil).WithOnlyPaths(nil).IsIgnored(entryPath, isDirectory)
+	return (s.Rules.IsIgnored(entryPath, isDirectory) || s.isExcludedCompanion(entryPath, isDirectory)) && !s.Rules.WithExclusions(nil).WithOnlyPaths(nil).IsIgnored(entryPath, isDirectory)
 }
 
 // recordDeselection precedes the removal of an ignored subtree from the local tree.
 func (s *Scanner) recordDeselection(root *tree.Node) {
 	key := root.GetPath(tree.Local)
-	if root.Remote == nil || !s.isDeselected(key, root.IsDirectory()) {
+	if !s.isDeselected(key, root.IsDirectory()) {
 		return
 	}
 	if !root.IsDirectory() {
 		key = path.Dir(key) + "/"
 	}
-	newestSyncedTime, oldestEditTime := s.Deselections[key].ChangeTime, int64(math.MaxInt64)
-	for _, node := range s.trees.ListSubtree(tree.Local, root) {
-		switch info, err := s.filesystem.Stat(node.GetPath(tree.Local)); {
-		case err != nil || node.IsDirectory():
-		case info.Fingerprint() == node.Fingerprint && !node.Local.DiffersFrom(node.Synced):
-			newestSyncedTime = max(newestSyncedTime, info.ChangeTime)
-		default:
-			oldestEditTime = min(oldestEditTime, info.ChangeTime)
-		}
+	if _, isRecorded := s.Deselections[key]; !isRecorded {
+		s.Deselections[key] = tree.Deselection{} // The end of the scan sets its ancestor.
 	}
-	s.Deselections[key] = tree.Deselection{ChangeTime: min(newestSyncedTime, oldestEditTime-1)} // The end of the scan sets its ancestor.
 }
 
 // updateDeselectionPaths moves each record to the current path of its directory, and stores its nearest ancestor.
@@ -94,14 +85,16 @@ func (s *Scanner) ListDeselectedEdits() (edits []DeselectedEdit) {
 	for _, key := range slices.Sorted(maps.Keys(s.Deselections)) {
 		directoryPath, hasSingleFiles := strings.CutSuffix(key, "/")
 		hasDeselectedEntry := !hasSingleFiles && s.isDeselected(directoryPath, true)
-		err := s.walkDeselectedFiles(directoryPath, s.findRemoteDirectory(directoryPath), !hasSingleFiles, func(filePath string, info localfs.Info, remote *tree.Node) {
-			if hasSingleFiles && remote == nil {
-				return
+		root := deselectedEntry{path: directoryPath, remote: s.findRemoteDirectory(directoryPath), base: tree.OmittedBase{FileID: s.findDirectoryID(directoryPath)}}
+		err := s.walkDeselectedFiles(root, !hasSingleFiles, func(file deselectedEntry, info localfs.Info) {
+			if hasSingleFiles && file.remote == nil && !file.hasBase && root.base.FileID != 0 {
+				return // It was never selected.
 			}
 			hasDeselectedEntry = true
-			isOnServer := remote != nil && remote.Remote.Size == info.Size && remote.Remote.ModifiedTime == info.ModifiedTime
-			if info.ChangeTime > s.Deselections[key].ChangeTime && !isOnServer {
-				edits = append(edits, DeselectedEdit{filePath, exclusions.IsIgnored(filePath, false)})
+			isOnServer := file.remote != nil && file.remote.Remote.Size == info.Size && file.remote.Remote.ModifiedTime == info.ModifiedTime
+			isUnchanged := file.base.Stamp == info.Fingerprint().Stamp && file.base.HistoryID == s.GetHistoryID()
+			if info.ChangeTime > s.Deselections[key].ChangeTime && !isOnServer && !isUnchanged {
+				edits = append(edits, DeselectedEdit{file.path, exclusions.IsIgnored(file.path, false) || s.isExcludedCompanion(file.path, false)})
 			}
 		})
 		if localfs.IsAbsent(err) || err == nil && !hasDeselectedEntry {
@@ -127,15 +120,24 @@ func (s *Scanner) findRemoteDirectory(directoryPath string) *tree.Node {
 	return node
 }
 
-// walkDeselectedFiles passes each file with the server's entry at its path, or nil. It skips directories that have a record of their own.
-func (s *Scanner) walkDeselectedFiles(directoryPath string, remoteDirectory *tree.Node, isRecursive bool, visit func(filePath string, info localfs.Info, remote *tree.Node)) error {
-	entries, err := s.filesystem.ReadDirectory(directoryPath)
+// deselectedEntry is an entry on disk, with the server's entry at its path and its record. remote may be nil.
+type deselectedEntry struct {
+	path    string
+	remote  *tree.Node
+	base    tree.OmittedBase
+	hasBase bool
+}
+
+// walkDeselectedFiles skips directories that have a record of their own in Deselections.
+func (s *Scanner) walkDeselectedFiles(parent deselectedEntry, isRecursive bool, visit func(file deselectedEntry, info localfs.Info)) error {
+	entries, err := s.filesystem.ReadDirectory(parent.path)
 	for _, info := range entries {
-		entryPath, remote := localfs.JoinPath(directoryPath, info.Name), s.findRemoteChild(remoteDirectory, info.Name)
-		if _, hasRecord := s.Deselections[entryPath]; info.Kind == localfs.KindDirectory && isRecursive && !hasRecord {
-			_ = s.walkDeselectedFiles(entryPath, remote, true, visit) // Nothing is known about an unreadable directory that is not synced.
-		} else if info.Kind == localfs.KindFile && s.isDeselected(entryPath, false) {
-			visit(entryPath, info, remote)
+		entry := deselectedEntry{path: localfs.JoinPath(parent.path, info.Name), remote: s.findRemoteChild(parent.remote, info.Name)}
+		entry.base, entry.hasBase = s.findBase(parent.base.FileID, info.Name)
+		if _, hasRecord := s.Deselections[entry.path]; info.Kind == localfs.KindDirectory && isRecursive && !hasRecord {
+			_ = s.walkDeselectedFiles(entry, true, visit) // Nothing is known about an unreadable directory that is not synced.
+		} else if info.Kind == localfs.KindFile && s.isDeselected(entry.path, false) {
+			visit(entry, info)
 		}
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -37,13 +38,26 @@ func (s *Scanner) isIgnored(entryPath string, isDirectory bool) bool {
 	return (node == nil || node.Remote == nil) && s.Rules.HasExclusion(remotePath)
 }
 
-// IsIgnored is Rules.IsIgnored that also recognizes, by content, the shared-memory file of a SQLite database without an extension.
+// IsIgnored is Rules.IsIgnored that also covers the companions of an excluded file. It recognizes, by content, the shared-memory file of a SQLite database without an extension.
 func (s *Scanner) IsIgnored(entryPath string, isDirectory bool) bool {
-	if s.Rules.IsIgnored(entryPath, isDirectory) {
+	if s.Rules.IsIgnored(entryPath, isDirectory) || s.isExcludedCompanion(entryPath, isDirectory) {
 		return true
 	}
 	databasePath, hasSuffix := strings.CutSuffix(entryPath, names.SharedMemorySuffix)
 	return hasSuffix && !isDirectory && (names.HasDatabaseSignature(s.readHeader(databasePath)) || names.HasSharedMemorySignature(s.readHeader(entryPath)))
+}
+
+// isExcludedCompanion reports whether entryPath is valid only with an excluded file, as the log of a database is.
+func (s *Scanner) isExcludedCompanion(entryPath string, isDirectory bool) bool {
+	primaryPath := companions.GetPrimaryPath(entryPath)
+	if isDirectory || primaryPath == entryPath || !s.Rules.HasExclusion(primaryPath) {
+		return false
+	}
+	if info, err := s.filesystem.Stat(primaryPath); err == nil {
+		return info.Kind == localfs.KindFile
+	}
+	primary := s.trees.FindByPath(tree.Remote, primaryPath)
+	return primary != nil && primary.Kind == localfs.KindFile
 }
 
 // readHeader returns zeros for what it cannot read.

@@ -51,6 +51,11 @@ type Scanner struct {
 	LinkedFiles map[*tree.Node]struct{}
 	// Deselections is updated in place. The caller stores it with the tree.
 	Deselections Deselections
+	// Bases, if set, keeps the synced entries of what the rules omit. GetHistoryID returns the history in which their file IDs are valid.
+	Bases        BaseTable
+	GetHistoryID func() string
+	// OnOmission is called before a node leaves the local tree because the rules omit it.
+	OnOmission func(node *tree.Node)
 	// Stubs has the records of an on-demand directory, and is nil for any other.
 	Stubs *stub.Filesystem
 
@@ -68,6 +73,8 @@ type Scanner struct {
 	omittedPaths map[uint64]string
 	// unreadablePaths are the directories that the search for omittedPaths could not list.
 	unreadablePaths []string
+	// unreadableNames has, for each directory that lists entries whose lookup fails, the first of them.
+	unreadableNames map[*tree.Node]string
 	// excludedDescendants holds the relative paths of the exclusions beneath each uncommitted directory, by identity.
 	excludedDescendants map[uint64][]string
 	verifiedMounts      map[*tree.Node]mount
@@ -78,6 +85,8 @@ type Scanner struct {
 	missingDirectories []*tree.Node
 	replacedFiles      []*tree.Node
 	carriedEntries     []carriedEntry
+	// duplicateIDs has the former file ID of each node that has returned with its base while another node has that ID.
+	duplicateIDs map[*tree.Node]api.FileID
 	// committedExclusions is excludedDescendants for the directories that the server has.
 	committedExclusions map[uint64][]string
 }
@@ -101,6 +110,8 @@ func New(filesystem localfs.Filesystem, trees *tree.Tree) *Scanner {
 	scanner.GetPresenceTime, scanner.linkCounts = func() int64 { return 0 }, map[uint64]uint32{}
 	scanner.Deselections, scanner.IsPendingRename = Deselections{}, func(localfs.Info) bool { return false }
 	scanner.excludedDescendants, scanner.verifiedMounts = map[uint64][]string{}, map[*tree.Node]mount{}
+	scanner.unreadableNames, scanner.duplicateIDs = map[*tree.Node]string{}, map[*tree.Node]api.FileID{}
+	scanner.GetHistoryID, scanner.OnOmission = func() string { return "" }, func(*tree.Node) {}
 	for node := range trees.All() {
 		if node.IsDeletedLocally() {
 			scanner.vanished[node.Fingerprint.Identity] = node
@@ -116,6 +127,7 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 		return Result{}, err
 	}
 	s.result = Result{}
+	clear(s.duplicateIDs)
 	s.trees.Root().Fingerprint = info.Fingerprint()
 	s.verifiedMounts[s.trees.Root()] = mount{info.Device, info.MountID}
 	s.updateDeselectionPaths() // The engine may have moved directories.
@@ -260,6 +272,7 @@ func (s *Scanner) readDirectory(current directory, changes *Changes) (entries []
 		delete(s.problems, current.node)
 		entries, err = s.filesystem.ReadDirectory(current.path)
 		slices.SortFunc(entries, func(left, right localfs.Info) int { return cmp.Compare(left.Name, right.Name) })
+		s.recordUnreadableName(current.node, entries)
 		children = s.trees.ListChildren(tree.Local, current.node)
 		slices.SortFunc(children, func(left, right *tree.Node) int { return cmp.Compare(left.Local.Name, right.Local.Name) })
 		return entries, children, err
@@ -344,7 +357,9 @@ func (s *Scanner) IsSyncable(path string, info localfs.Info) bool {
 }
 
 func (s *Scanner) validateEntry(path string, info localfs.Info) error {
-	if info.Kind == localfs.KindSpecial {
+	if info.IsUnreadable() {
+		return localfs.ErrUnreadableEntry
+	} else if info.Kind == localfs.KindSpecial {
 		return errors.New("sockets, pipes and devices are not synced")
 	}
 	if info.Kind != localfs.KindDirectory && info.IsMountRoot {
@@ -399,7 +414,7 @@ func (s *Scanner) detachNode(node *tree.Node) (isDetached bool) {
 
 func (s *Scanner) detachSubtree(node *tree.Node, isIgnored bool) {
 	if isIgnored {
-		s.recordDeselection(node)
+		s.recordOmission(node)
 	}
 	for _, descendant := range slices.Backward(s.trees.ListSubtree(tree.Local, node)) {
 		s.OnProgress(s.result)

@@ -12,7 +12,14 @@ import (
 
 // FindUnreadableDirectory returns the path of a directory that cannot be listed and may have received
 // an entry that was still at its own path at presenceTime, in Unix nanoseconds, or "". It follows FindOmittedPath.
+// A listed entry that cannot be looked up counts too, because it may be the deleted one under another spelling.
 func (s *Scanner) FindUnreadableDirectory(presenceTime int64) string {
+	for parent, name := range s.unreadableNames {
+		if parent.IsInLocalTree() {
+			return localfs.JoinPath(parent.GetPath(tree.Local), name)
+		}
+		delete(s.unreadableNames, parent)
+	}
 	for _, directoryPath := range s.unreadablePaths {
 		info, err := s.filesystem.Stat(directoryPath)
 		if localfs.IsAbsent(err) {
@@ -25,6 +32,14 @@ func (s *Scanner) FindUnreadableDirectory(presenceTime int64) string {
 		}
 	}
 	return ""
+}
+
+// recordUnreadableName takes the whole listing of parent.
+func (s *Scanner) recordUnreadableName(parent *tree.Node, entries []localfs.Info) {
+	delete(s.unreadableNames, parent)
+	if index := slices.IndexFunc(entries, func(info localfs.Info) bool { return info.IsUnreadable() && !names.IsDeviceLocal(info.Name) }); index >= 0 {
+		s.unreadableNames[parent] = entries[index].Name
+	}
 }
 
 // hasStaleUnreadablePath reports whether a directory has become readable since the last search.

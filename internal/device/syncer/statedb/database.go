@@ -24,6 +24,7 @@
 //	"x" file ID           Predecessors, also by the hash of a path
 //	"y" file ID, revision Mark
 //	"a" file ID           pin
+//	"O" parent ID, name   tree.OmittedBase
 //
 // A node record is kind and flags (one byte each, and see hasHighFlagsBit); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
@@ -84,6 +85,7 @@ const (
 	predecessorPrefix     = 'x'
 	markPrefix            = 'y'
 	pinPrefix             = 'a'
+	omittedBasePrefix     = 'O'
 	// States of versions 1 to 4 may have keys with the prefix 'w', which are ignored.
 )
 
@@ -104,6 +106,11 @@ type Metadata struct {
 	Forks api.ForkList `json:"forks,omitzero"`
 	// ClusterID is that of the first gateway that named one.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// Namespace and FirstRootID are those of the binding. A copy of another synced directory can replace the state and leave the binding.
+	Namespace   api.NamespaceID `json:"namespace,omitzero"`
+	FirstRootID api.FileID      `json:"first_root_id,omitzero"`
+	// ProjectPatterns is the ignore file at the top of the namespace, if a subdirectory is synced.
+	ProjectPatterns []byte `json:"project_patterns,omitempty"`
 	// RootPath is where the synced subdirectory was last seen on the server.
 	RootPath string `json:"root_path,omitempty"`
 	// RootAncestorIDs are the directories on RootPath, nearest first, without the root of the namespace.
@@ -158,6 +165,15 @@ type Metadata struct {
 	PendingModes map[api.FileID]bool `json:"pending_modes,omitempty"`
 	// RemovedPermissions holds the write permissions that each locked file gets back after its lock.
 	RemovedPermissions map[tree.NodeID]fs.FileMode `json:"removed_permissions,omitempty"`
+}
+
+// Claim records the binding of the state. It returns an error that wraps ErrCorrupt if the state has another one.
+func (m *Metadata) Claim(namespace api.NamespaceID, firstRootID api.FileID) error {
+	if m.Namespace != 0 && (m.Namespace != namespace || m.FirstRootID != firstRootID) {
+		return fmt.Errorf("%w: it belongs to directory %s of namespace %s, expected %s of %s", ErrCorrupt, m.FirstRootID, m.Namespace, firstRootID, namespace)
+	}
+	m.Namespace, m.FirstRootID = namespace, firstRootID
+	return nil
 }
 
 // GroupRename has the local paths of a primary file.
@@ -223,9 +239,11 @@ type State struct {
 	DepartedDirectories Table[uint64, tree.NodeID]
 	// DetachedDirectories has, by identity, the node of each directory that left the local tree before it was listed and installed.
 	DetachedDirectories Table[uint64, tree.NodeID]
-	LostChanges         Table[tree.NodeID, fork.LostChange]
-	Trees               *tree.Tree
-	Commit              *PendingCommit
+	// OmittedBases is scanner.Scanner.Bases.
+	OmittedBases Table[tree.OmittedKey, tree.OmittedBase]
+	LostChanges  Table[tree.NodeID, fork.LostChange]
+	Trees        *tree.Tree
+	Commit       *PendingCommit
 }
 
 // Database is an open state database. Load and Save belong to one goroutine; any may call the other methods.
@@ -330,7 +348,7 @@ func (d *Database) Load() (*State, error) {
 	if err := errors.Join(state.DepartedDirectories.loadRecords(d.store, departedDirectoryPrefix), state.Pins.loadRecords(d.store, pinPrefix)); err != nil {
 		return nil, err
 	}
-	if err := state.DetachedDirectories.loadRecords(d.store, detachedDirectoryPrefix); err != nil {
+	if err := errors.Join(state.DetachedDirectories.loadRecords(d.store, detachedDirectoryPrefix), state.OmittedBases.loadRecords(d.store, omittedBasePrefix)); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()

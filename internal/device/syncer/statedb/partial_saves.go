@@ -68,7 +68,7 @@ func (t *Table[Key, Value]) loadRecords(store *pebble.DB, prefix byte) error {
 }
 
 func (t *Table[Key, Value]) encodeKey(key Key) []byte {
-	encoded, _ := json.Marshal(key) // A key is a string or an integer.
+	encoded, _ := json.Marshal(key) // A key has only strings and integers.
 	return append([]byte{t.prefix}, encoded...)
 }
 

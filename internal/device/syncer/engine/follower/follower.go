@@ -72,6 +72,9 @@ type Follower struct {
 	IsConcurrent bool
 
 	isRootVerified bool
+	// hasProjectRules means that State.ProjectPatterns is current. projectRulesID is the file from which it was read.
+	hasProjectRules bool
+	projectRulesID  api.FileID
 	// postponedSeq is the last entry that has caused errScanPending. Each does so once, so that continuous writes cannot stop the journal.
 	postponedSeq api.Seq
 	// scanWaitTime is when removeUnlistedDirectories began to return errScanPending, or zero.
@@ -164,11 +167,15 @@ func (f *Follower) exchangeChanges(ctx context.Context, pushed []api.JournalEntr
 			return err
 		}
 	}
+	if err := f.updateProjectRules(ctx); err != nil {
+		return err
+	}
 	return f.listDueDirectories(ctx)
 }
 
 // restartHistory makes the other components drop what they knew about the journal up to the former cursor.
 func (f *Follower) restartHistory() {
+	f.hasProjectRules = false
 	f.Permissions.DiscardLocks()
 	f.Marks.DiscardListing()
 	f.Commits.ForgetCommittedSeq()
@@ -218,6 +225,7 @@ func (f *Follower) applyChange(entry api.JournalEntry, change api.Change, destin
 		f.Transfers.EvictPurgedFiles(change.FileID)
 	}
 	f.Marks.ApplyChange(entry, change)
+	f.trackProjectRules(change)
 	change, err := f.convertChange(change, destinations)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -136,6 +137,23 @@ func (l *Loader) CheckUploadable(ctx context.Context, nodes []*tree.Node) error 
 	return nil
 }
 
+// CheckDownloadable returns an error if node is not on disk, and the server's version of the ignore file, which is not yet loaded, may ignore it.
+func (l *Loader) CheckDownloadable(ctx context.Context, node *tree.Node) error {
+	file := l.findIgnoreFile(tree.Remote)
+	if file == nil || node == file || node.Local != nil || node.Remote == nil || l.Selection.IsExcluded(file) ||
+		!file.Remote.DiffersFrom(file.Synced) && (file.Local != file.Synced || file.Fingerprint == l.fingerprint) {
+		return nil
+	}
+	rules, err := l.readRemoteVersion(ctx, file)
+	switch {
+	case errors.Is(err, errOversizedRules), api.GetCode(err) == api.CodeBlockLost: // These must not stop every download.
+		return nil
+	case err != nil || rules.IsIgnored(node.GetPath(tree.Remote), node.IsDirectory()):
+		return cmp.Or(err, workqueue.ErrPostponed)
+	}
+	return nil
+}
+
 func (l *Loader) findIgnoreFile(side tree.Side) *tree.Node {
 	if node := l.Trees.FindChild(side, tree.Location{Parent: l.Trees.Root(), Name: ignore.FileName}); node != nil && node.Kind == localfs.KindFile {
 		return node
@@ -170,10 +188,7 @@ func (l *Loader) checkOtherVersions(ctx context.Context, entryPath string, isDir
 		return nil
 	}
 	if node.Remote.DiffersFrom(node.Synced) {
-		rules, err := l.readOtherVersion(node.Remote, func() ([]byte, error) {
-			patterns, _, err := l.Transfers.ReadVersion(ctx, transfer.Version{Content: node.Remote.Content, FileID: node.FileID, Revision: node.Revision, NodeID: node.ID})
-			return patterns, err
-		})
+		rules, err := l.readRemoteVersion(ctx, node)
 		if err != nil || rules.IsIgnored(entryPath, isDirectory) {
 			return cmp.Or(err, workqueue.ErrPostponed)
 		}
@@ -190,6 +205,13 @@ func (l *Loader) checkOtherVersions(ctx context.Context, entryPath string, isDir
 		}
 	}
 	return nil
+}
+
+func (l *Loader) readRemoteVersion(ctx context.Context, node *tree.Node) (ignore.Rules, error) {
+	return l.readOtherVersion(node.Remote, func() ([]byte, error) {
+		patterns, _, err := l.Transfers.ReadVersion(ctx, transfer.Version{Content: node.Remote.Content, FileID: node.FileID, Revision: node.Revision, NodeID: node.ID})
+		return patterns, err
+	})
 }
 
 func (l *Loader) readOtherVersion(version *tree.Entry, read func() ([]byte, error)) (ignore.Rules, error) {

@@ -192,6 +192,13 @@ func (l *Log) RecordDeparture(root *tree.Node) {
 	}
 }
 
+// RecordOmission runs before node leaves the local tree because the rules omit it. An application may keep its version until it returns.
+func (l *Log) RecordOmission(node *tree.Node) {
+	if node.Kind == localfs.KindFile && node.Synced != nil && node.Synced.ID != readbase.UnknownContentID {
+		l.addVersion(statedb.Predecessor{FileID: node.FileID, ContentID: node.Synced.ID}, l.listKeys(node)...)
+	}
+}
+
 // RecordOwnDeparture precedes the deletion or move of the subtree root, which may be the first step of a save.
 func (l *Log) RecordOwnDeparture(root *tree.Node) {
 	if root.Remote.Parent.Local != nil {

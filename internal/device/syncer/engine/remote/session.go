@@ -42,6 +42,8 @@ type Session struct {
 	Server    Server
 	Now       func() time.Time
 	Namespace api.NamespaceID
+	// CheckBinding, if set, must succeed for LoadIdentity to.
+	CheckBinding func(ctx context.Context) error
 
 	identity           api.Identity
 	isCurrent          bool
@@ -61,6 +63,11 @@ func (s *Session) LoadIdentity(ctx context.Context) error {
 	}
 	if s.State.ClusterID = cmp.Or(s.State.ClusterID, identity.ClusterID); identity.ClusterID != "" && identity.ClusterID != s.State.ClusterID {
 		return errOtherCluster
+	}
+	if s.CheckBinding != nil {
+		if err := s.CheckBinding(ctx); err != nil {
+			return err
+		}
 	}
 	s.identity = identity
 	return nil

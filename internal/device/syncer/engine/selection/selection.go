@@ -3,6 +3,7 @@
 package selection
 
 import (
+	"bytes"
 	"errors"
 	"path"
 	"slices"
@@ -41,6 +42,10 @@ type Selection struct {
 	// pathRules has the paths of Scanner.Rules without its patterns. version counts its changes.
 	pathRules ignore.Rules
 	version   int
+	// projectPatterns and rootPath are the arguments of SetProjectPatterns. projectRules is nil without patterns.
+	projectPatterns []byte
+	rootPath        string
+	projectRules    *ignore.Rules
 }
 
 // FollowExclusions keeps what is excluded at or beneath a moved entry excluded at its new path.
@@ -52,6 +57,12 @@ func (s *Selection) FollowExclusions(move api.Change) error {
 	}
 	oldPath := node.GetPath(tree.Remote)
 	added, replaced := ignore.MoveExclusions(slices.DeleteFunc(slices.Clone(s.ExcludedPaths), s.isTrackedLocally), oldPath, move.Path)
+	for index, addedPath := range slices.Backward(added) {
+		if s.hasUnsentChange(node, s.Trees.Root(), addedPath) {
+			s.Store.AddNotice(addedPath, "is not excluded, although another device has moved an excluded entry to this path, because it has changes to upload")
+			added, replaced = slices.Delete(added, index, index+1), slices.Delete(replaced, index, index+1)
+		}
+	}
 	if len(added) == 0 {
 		return nil
 	}
@@ -68,6 +79,29 @@ func (s *Selection) FollowExclusions(move api.Change) error {
 	s.SetPatterns(s.Scanner.Rules)
 	s.Inbox.RequestScan(".", true)
 	return nil
+}
+
+// hasUnsentChange reports whether an entry that is or will be at relativePath beneath parent has a change to upload. It skips moved.
+func (s *Selection) hasUnsentChange(moved, parent *tree.Node, relativePath string) bool {
+	name, remainder, hasRemainder := strings.Cut(relativePath, "/")
+	location := tree.Location{Parent: parent, Name: name}
+	occupants := slices.Collect(s.Trees.FindOccupants(tree.Local, location))
+	if len(occupants) == 0 && parent.IsInLocalTree() { // No scan may have seen it yet.
+		entryPath := localfs.JoinPath(parent.GetPath(tree.Local), relativePath)
+		if info, err := s.Filesystem.Stat(entryPath); err == nil && !s.Scanner.IsOmitted(entryPath, info) {
+			return true
+		}
+	}
+	occupants = slices.DeleteFunc(occupants, func(occupant *tree.Node) bool { return occupant.IsMoved(tree.Remote) })
+	return slices.ContainsFunc(slices.AppendSeq(occupants, s.Trees.FindOccupants(tree.Remote, location)), func(occupant *tree.Node) bool {
+		switch {
+		case occupant == moved || occupant.Local == nil:
+			return false
+		case hasRemainder:
+			return s.hasUnsentChange(moved, occupant, remainder)
+		}
+		return slices.ContainsFunc(s.Trees.ListSubtree(tree.Local, occupant), func(member *tree.Node) bool { return member.Local.DiffersFrom(member.Synced) })
+	})
 }
 
 // FollowOnlyPaths keeps what is selected at or beneath a moved entry selected at its new path. The old path stays selected too.
@@ -148,9 +182,26 @@ func (s *Selection) GetPaths() (excludedPaths, onlyPaths []string) {
 
 // SetPatterns replaces the rules of the ignore file, and keeps the selection.
 func (s *Selection) SetPatterns(rules ignore.Rules) {
-	s.Scanner.Rules = rules.WithExclusions(s.ExcludedPaths).WithOnlyPaths(s.OnlyPaths)
+	s.Scanner.Rules = rules.WithExclusions(s.ExcludedPaths).WithOnlyPaths(s.OnlyPaths).WithProjectPatterns(s.projectRules, s.rootPath)
 	s.pathRules = ignore.Rules{}.WithExclusions(s.ExcludedPaths).WithOnlyPaths(s.OnlyPaths)
 	s.version++
+}
+
+// SetProjectPatterns takes the ignore file of a namespace of which this device syncs only the directory rootPath.
+func (s *Selection) SetProjectPatterns(patterns []byte, rootPath string) (hasChanged bool) {
+	if bytes.Equal(patterns, s.projectPatterns) && (rootPath == s.rootPath || len(patterns) == 0) {
+		return false
+	}
+	if s.projectPatterns, s.rootPath, s.projectRules = patterns, rootPath, nil; len(patterns) > 0 {
+		s.projectRules = new(ignore.ParseRules(patterns, nil))
+	}
+	s.applySelection()
+	return true
+}
+
+// IsRootIgnored reports whether the patterns of SetProjectPatterns ignore the synced directory itself.
+func (s *Selection) IsRootIgnored() bool {
+	return s.projectRules != nil && s.projectRules.IsIgnored(s.rootPath, true)
 }
 
 // Coverage says how much of a directory the selection includes.
