@@ -6,7 +6,7 @@
 
 **Cause.** As in [X163](X163-ending-marks-decodes-the-deletion.md), each item decoded that commit's entry. Only the number of listed items bounded a page, which holds one of a node's few scan workers.
 
-**Fix.** Besides the fix of X163, a page of `conflicts`, `deleted` or `history` ends after 262,144 lookups, including those for items that it omits. The browser follows the token of a short page of conflicts.
+**Fix.** Besides the fix of X163, a page of `conflicts`, `deleted` or `history` ends after 65,536 lookups, including those for items that it omits. The browser follows the token of a short page of conflicts.
 A query still cannot be canceled; the budget keeps it short instead.
 
 **Test.** `TestMarksOfADeletedDirectoryDoNotDecodeTheChangesOfItsDeletion` in `internal/metadata/journal`, and the script X167.

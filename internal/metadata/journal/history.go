@@ -19,7 +19,7 @@ type seqRange struct{ start, end uint64 }
 func (v *view) findLastOccupant(path string) *entry { return v.findRecentOccupant(path, 0) }
 
 // maxRecentOccupantCost bounds the search of a point query, which all namespaces of a shard wait for.
-const maxRecentOccupantCost = 1024
+const maxRecentOccupantCost = 256
 
 // findRecentOccupant is findLastOccupant that returns nil once the reads have reached costLimit, unless that is 0.
 func (v *view) findRecentOccupant(path string, costLimit int) (last *entry) {

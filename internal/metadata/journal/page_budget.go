@@ -4,7 +4,7 @@ import "github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 
 // A page ends early at either of these limits, because it occupies one of a node's few scan workers and must fit in a message.
 const (
-	maxPageCost  = 1 << 18
+	maxPageCost  = 1 << 16
 	maxPageBytes = 16 << 20
 )
 

@@ -95,9 +95,9 @@ func TestMissingPathAfterAPurgeSearchesABoundedHistory(t *testing.T) {
 			f.requireProblem(err, expected)
 		})
 	}
-	addGenerations(10)
+	addGenerations(2)
 	countAllocations("secret", api.CodePurged)
-	addGenerations(90)
+	addGenerations(98)
 	allocationCount := countAllocations("missing", api.CodeNotFound)
 	addGenerations(400)
 	require.Less(t, countAllocations("missing", api.CodeNotFound), 2*allocationCount)
