@@ -53,6 +53,7 @@ var keyScopes = [256]keyScope{
 	prefixUploadLink:      scopeLeadingNamespace,
 	prefixGroupIDs:        scopeLeadingNamespace,
 	prefixMark:            scopeLeadingNamespace,
+	prefixReservation:     scopeLeadingNamespace,
 	prefixFork:            scopeLeadingNamespace,
 
 	prefixUserNamespace:  scopeTrailingNamespace,

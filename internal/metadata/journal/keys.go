@@ -48,6 +48,7 @@ const (
 	prefixGroupIDs        = 'g' // namespace                                   IDs of its groups, ascending
 	prefixExpiry          = 'e' // Unix nanoseconds, principal, namespace      empty
 	prefixHistoryID       = 'h' // history number                              history ID
+	prefixReservation     = 'q' // namespace, page hash                        bytes that the quota is charged until the page is counted
 	prefixChangeLog       = 'c' // number of the change after its last one    changed keys of a split's range
 )
 

@@ -32,8 +32,12 @@ func (t *transaction) stagePage(page *journalpb.StagePage) *refusal {
 	pageHash := computeHash(page.Blocks)
 	if header := t.storePage(pageHash, page.Blocks); header.ReferenceCount == 0 {
 		t.markPageStaged(pageHash, t.leaderTime)
-		if page.IsAnnounced && t.shard.FormatVersion >= 4 {
-			header.IsAnnounced = true
+		isAnnounced, isMeasured := page.IsAnnounced && t.shard.FormatVersion >= 4, t.head.GetAccounting() != nil && t.shard.FormatVersion >= 5
+		if isMeasured {
+			header.UncountedSize = new(t.measureUncountedSize(page.Blocks))
+		}
+		if isAnnounced || isMeasured {
+			header.IsAnnounced = header.IsAnnounced || isAnnounced
 			t.buffer.setRecord(newHashKey(prefixPageHeader, t.namespace, pageHash), header)
 		}
 	}
@@ -65,7 +69,7 @@ func (t *transaction) adjustPageReferences(pageHashes []byte, delta int) {
 		}
 		if header.ReferenceCount == 0 {
 			if t.buffer.deleteKey(newHashKey(prefixStagedPage, t.namespace, pageHash)); t.needsCounting() {
-				t.countBlocks(t.getPageBlocks(pageHash))
+				t.countPage(pageHash, header)
 			}
 		}
 		header.ReferenceCount += uint64(delta)
@@ -73,6 +77,9 @@ func (t *transaction) adjustPageReferences(pageHashes []byte, delta int) {
 		if header.ReferenceCount == 0 {
 			// A later operation of this commit may still name the page. The next expiry removes it.
 			t.markPageStaged(pageHash, 0)
+			if header.UncountedSize != nil {
+				t.releaseReservation(pageHash)
+			}
 		}
 	}
 }

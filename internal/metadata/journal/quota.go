@@ -8,8 +8,8 @@ import (
 // A commit adds block references without reading them, so it does not know which blocks are new. Only a namespace that
 // has had a quota pays for those reads. It has a journalpb.Accounting, with these invariants:
 //
-//  1. stored_bytes is the sum of the sizes of the block references with is_counted.
-//  2. A commit counts every block that it references. CountUsage counts those of earlier commits, and then clears count_position.
+//  1. stored_bytes is the sum of the sizes of the block references with is_counted, and of the reservations.
+//  2. A commit counts or reserves every block that it references. CountUsage counts those of earlier commits, and then clears count_position.
 //  3. The blocks of an uncommitted page are not counted, so an abandoned upload does not fill the quota.
 //
 // journal/usage-and-quotas.md has the alternatives.
@@ -27,6 +27,8 @@ func (t *transaction) countUsage() *refusal {
 		t.countBlocks(scan.OtherBlocks)
 		accounting.CountPosition, t.result.HasMore = scan.NextPosition, scan.NextPosition != nil
 		t.storeHead()
+	} else if t.shard.FormatVersion >= 5 {
+		t.result.HasMore = t.countReservedPage()
 	}
 	return nil
 }
@@ -67,21 +69,23 @@ func (t *transaction) countBlocks(packed []byte) {
 		}
 		key := newBlockReferenceKey(ref.Hash, t.namespace)
 		if reference := getRecord[journalpb.BlockReference](t.state, key); reference != nil && !reference.IsCounted {
-			t.quotaRefusal, reference.IsCounted = t.checkQuota(int64(reference.Size)), true
+			if reference.IsCounted = true; t.command.GetCountUsage() == nil {
+				t.quotaRefusal = t.checkQuota(int64(reference.Size))
+			}
 			t.head.Accounting.StoredBytes += int64(reference.Size)
 			t.buffer.setRecord(key, reference)
 		}
 	}
 }
 
-// uncountBlock follows the deletion of a counted reference. ExpirePages visits several namespaces, and has no t.head.
-func (t *transaction) uncountBlock(size uint32) {
+// subtractStoredBytes follows the deletion of a counted reference or a reservation. ExpirePages visits several namespaces, and has no t.head.
+func (t *transaction) subtractStoredBytes(size int64) {
 	head := t.head
 	if head == nil {
 		head = getRecord[journalpb.Head](t.state, newKey(prefixHead, t.namespace))
 	}
 	if head.GetAccounting() != nil { // It is nil only after a storage error.
-		head.Accounting.StoredBytes -= int64(size)
+		head.Accounting.StoredBytes -= size
 		t.buffer.setRecord(newKey(prefixHead, t.namespace), head)
 	}
 }

@@ -55,7 +55,7 @@ func (t *transaction) releaseBlocks(packed []byte, wasCommitted bool) {
 		count := stored.GetReferenceCount() - 1
 		if count == 0 {
 			if t.buffer.deleteKey(key); stored.IsCounted {
-				t.uncountBlock(stored.Size)
+				t.subtractStoredBytes(int64(stored.Size))
 			}
 			continue
 		}

@@ -20,12 +20,13 @@ const (
 	maxExpiriesPerEntry = 256
 )
 
-// removeExpiredMembersPeriodically serves the shards that this node leads, until ctx ends.
+// removeExpiredMembersPeriodically serves the shards that this node leads, until ctx ends. Each round also counts reserved pages.
 func (s *Service) removeExpiredMembersPeriodically(ctx context.Context, getEndpoint func(group uint32) (*endpoint, error)) {
 	for wait.Sleep(ctx, expiryCheckInterval) == nil {
 		var removals sync.WaitGroup
 		for led := range s.iterateLedShards(getEndpoint, (*replica).hasHistory) {
 			removals.Go(func() { led.target.removeExpiredMembers(ctx) })
+			removals.Go(func() { led.target.countReservedPages(ctx) })
 		}
 		removals.Wait()
 	}

@@ -122,7 +122,7 @@ func (*CountUsage) Descriptor() ([]byte, []int) {
 // Accounting exists from the first CountUsage on.
 type Accounting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sum of the sizes of the block references with is_counted.
+	// The sum of the sizes of the block references with is_counted, and of the reservations.
 	StoredBytes int64 `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// The next position of the count. It is absent once stored_bytes includes every committed block.
 	CountPosition *BlockScanPosition `protobuf:"bytes,2,opt,name=count_position,json=countPosition,proto3" json:"count_position,omitempty"`

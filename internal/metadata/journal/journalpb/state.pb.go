@@ -1168,7 +1168,8 @@ type PageHeader struct {
 	ReferenceCount uint64                 `protobuf:"varint,1,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"` // Zero while the page is only staged.
 	BlockCount     uint32                 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	Size           int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	IsAnnounced    bool                   `protobuf:"varint,200,opt,name=is_announced,json=isAnnounced,proto3" json:"is_announced,omitempty"` // Any purge of a file in the namespace removes the page while it is only staged.
+	IsAnnounced    bool                   `protobuf:"varint,200,opt,name=is_announced,json=isAnnounced,proto3" json:"is_announced,omitempty"`             // Any purge of a file in the namespace removes the page while it is only staged.
+	UncountedSize  *int64                 `protobuf:"varint,201,opt,name=uncounted_size,json=uncountedSize,proto3,oneof" json:"uncounted_size,omitempty"` // Added in version 5; see quota_reservations.go.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1229,6 +1230,13 @@ func (x *PageHeader) GetIsAnnounced() bool {
 		return x.IsAnnounced
 	}
 	return false
+}
+
+func (x *PageHeader) GetUncountedSize() int64 {
+	if x != nil && x.UncountedSize != nil {
+		return *x.UncountedSize
+	}
+	return 0
 }
 
 // BlockReference counts the uses of a block in a namespace.
@@ -1414,14 +1422,16 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\vpage_hashes\x18\x03 \x01(\fR\n" +
 	"pageHashes\x12\x1d\n" +
 	"\n" +
-	"page_sizes\x18\x04 \x03(\x03R\tpageSizes\"\x8e\x01\n" +
+	"page_sizes\x18\x04 \x03(\x03R\tpageSizes\"\xce\x01\n" +
 	"\n" +
 	"PageHeader\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
 	"\vblock_count\x18\x02 \x01(\rR\n" +
 	"blockCount\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\"\n" +
-	"\fis_announced\x18\xc8\x01 \x01(\bR\visAnnounced\"l\n" +
+	"\fis_announced\x18\xc8\x01 \x01(\bR\visAnnounced\x12+\n" +
+	"\x0euncounted_size\x18\xc9\x01 \x01(\x03H\x00R\runcountedSize\x88\x01\x01B\x11\n" +
+	"\x0f_uncounted_size\"l\n" +
 	"\x0eBlockReference\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x1d\n" +
@@ -1479,6 +1489,7 @@ func file_internal_metadata_journal_journalpb_state_proto_init() {
 	}
 	file_internal_metadata_journal_journalpb_administration_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
+	file_internal_metadata_journal_journalpb_state_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1038,6 +1038,13 @@ func (m *PageHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncountedSize != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UncountedSize))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsAnnounced {
 		i--
 		if m.IsAnnounced {
@@ -1538,6 +1545,9 @@ func (m *PageHeader) SizeVT() (n int) {
 	}
 	if m.IsAnnounced {
 		n += 3
+	}
+	if m.UncountedSize != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UncountedSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4196,6 +4206,26 @@ func (m *PageHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAnnounced = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncountedSize", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UncountedSize = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6998,6 +7028,26 @@ func (m *PageHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAnnounced = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncountedSize", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UncountedSize = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
