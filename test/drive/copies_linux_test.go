@@ -2,9 +2,11 @@ package drive
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,23 +20,28 @@ import (
 
 // syncedCopy is a synced directory of the namespace that the drive also has. Scripts reach it as $HOME/NAME.
 type syncedCopy struct {
-	owner *device
-	path  string
-	stop  func()
+	owner   *device
+	path    string
+	process *os.Process
+	stop    func()
 }
 
 func (d *device) startSyncedCopy(name string, flags ...string) syncedCopy {
+	started := d.launchSyncedCopy(name, flags...)
+	started.waitUntilSynced()
+	return started
+}
+
+func (d *device) launchSyncedCopy(name string, flags ...string) syncedCopy {
 	path := filepath.Join(d.home, name)
 	process := d.newCommand(append([]string{"sync", d.namespace.String(), path}, flags...)...)
 	require.NoError(d.t, process.Start())
 	d.t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
 	testcluster.WaitUntil(d.t, "sync is running", func() bool { return ipc.IsListening(path) })
-	started := syncedCopy{d, path, func() {
+	return syncedCopy{d, path, process.Process, func() {
 		require.NoError(d.t, process.Process.Signal(syscall.SIGTERM))
 		require.NoError(d.t, process.Wait())
 	}}
-	started.waitUntilSynced()
-	return started
 }
 
 func (c syncedCopy) waitUntilSynced() {
@@ -45,91 +52,118 @@ func (c syncedCopy) waitUntilSynced() {
 	})
 }
 
-// testMovesBetweenCopies moves files to their own paths in another copy of the namespace (T246).
+func runScenarios(t *testing.T, scenarios map[string]scenario) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for name, run := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ana, ben := createDevices(t, cluster, strings.ToLower(name))
+			run(t, ana, ben)
+		})
+	}
+}
+
+func TestSecondCopies(t *testing.T) {
+	runScenarios(t, map[string]scenario{
+		"SyncedProjectIsASymlink": testSyncedProjectIsASymlink,
+		"MovesBetweenCopies":      testMovesBetweenCopies,
+		"MovesToLaggingCopy":      testMovesToLaggingCopy,
+		"MoveOfUnsentSave":        testMoveOfUnsentSave,
+		"CopyOfAnotherUser":       testCopyOfAnotherUser,
+	})
+}
+
+// waitUntilBlocked returns once the directory at path has nothing left to do, and exactly expectedPaths are blocked.
+func (d *device) waitUntilBlocked(path string, expectedPaths ...string) {
+	d.t.Helper()
+	testcluster.WaitUntil(d.t, fmt.Sprint(path, " blocks ", expectedPaths), func() bool {
+		var report status.Report
+		require.NoError(d.t, json.Unmarshal([]byte(d.runCLI(0, "status", path, "--json")), &report))
+		return report.State == status.Blocked && slices.EqualFunc(report.Blocked, expectedPaths, func(item status.Item, path string) bool { return item.Path == path })
+	})
+}
+
+// testSyncedProjectIsASymlink runs sync beside mount (T363).
+func testSyncedProjectIsASymlink(t *testing.T, ana, ben *device) {
+	ben.saveRemoteFile("day1/clip", "clip")
+	ben.saveRemoteFile("deleted", "deleted")
+	synced := ana.startSyncedCopy("synced")
+	ana.startDrive()
+	requireSymlink := func() {
+		target, err := os.Readlink(ana.root)
+		require.NoError(t, err)
+		require.Equal(t, synced.path, target)
+	}
+	requireSymlink()
+	ana.runShell(`! mv day1 ~/synced/day1; rm deleted; printf saved > saved`)
+	ana.runCLI(0, "status", ana.mountpoint, "--wait")
+	ben.requireRemoteFiles(map[string]string{"day1/clip": "clip", "saved": "saved"})
+
+	synced.stop()
+	ana.stopDrive()
+	ana.startDrive()
+	requireSymlink()
+	require.Contains(t, ana.runCLI(0, "status", ana.mountpoint), "tessera sync is not running")
+	require.NoError(t, os.RemoveAll(synced.path))
+	testcluster.WaitUntil(t, "the project is on the drive", func() bool {
+		content, _ := os.ReadFile(ana.getPath("saved"))
+		return string(content) == "saved"
+	})
+}
+
+// testMovesBetweenCopies moves files to their own paths in another copy of the namespace (T246, T362, T364).
 func testMovesBetweenCopies(t *testing.T, ana, ben *device) {
 	files := map[string]string{}
-	for _, name := range strings.Fields("renamed to-drive from-drive in-place to-stopped new-mtime") {
+	for _, name := range strings.Fields("renamed to-drive from-drive in-place new-mtime skipped deleted cut.prproj cut.prlock") {
 		files[name] = name
 		ben.saveRemoteFile(name, name)
 	}
 	ana.startDrive()
-	first, second := ana.startSyncedCopy("first"), ana.startSyncedCopy("second")
-	// Files that were saved through the API have another mtime in each copy, so a move would commit that.
-	ana.runShell(`cd ~/first; touch -d 2020-01-01 *; printf authored > authored; printf downloaded > downloaded; printf moved > unmoved; mkdir empty`)
-	waitForAll := func() {
-		for range 2 { // The second round receives the commits of the first.
-			first.waitUntilSynced()
-			second.waitUntilSynced()
-			ana.waitUntilSynced()
-		}
-	}
-	waitForAll()
-	ana.runShell(`cd ~/first; mv unmoved moved`)
-	files["authored"], files["downloaded"], files["moved"] = "authored", "downloaded", "moved"
-	waitForAll()
-
-	seq := ana.getSeq()
-	ana.runShell(`mv ~/first/renamed ~/first/empty ~/second; mv ~/first/to-drive .; mv from-drive ~/first; cp -p ~/second/in-place .; rm ~/second/in-place`)
-	waitForAll()
-	require.Equal(t, files, ben.readRemoteFiles())
-	require.Equal(t, seq, ana.getSeq(), "no move commits anything")
-	require.FileExists(t, filepath.Join(first.path, "renamed"))
-
-	// The destination commits only the mtime (T362).
-	ana.runShell(`cp ~/first/new-mtime .`)
-	first.stop()
-	ana.runShell(`rm ~/first/new-mtime`)
 	ana.waitUntilSynced()
-	first = ana.startSyncedCopy("first")
-	waitForAll()
-	require.Equal(t, files, ben.readRemoteFiles())
-
-	// Each of these has a recent ctime in the other copies. The overwrite of "to-drive" cancels only one deletion.
-	ana.runShell(`rm ~/second/authored ~/second/moved ~/first/to-drive downloaded`)
-	for _, name := range strings.Fields("authored moved to-drive downloaded") {
-		delete(files, name)
-	}
-	waitForAll()
-	require.Equal(t, files, ben.readRemoteFiles())
-
-	second.stop()
-	ana.runShell(`mv to-stopped ~/second; rm ~/first/renamed`)
-	delete(files, "renamed")
-	first.waitUntilSynced()
-	ana.waitUntilSynced()
-	require.Equal(t, files, ben.readRemoteFiles())
-	content, err := os.ReadFile(ana.getPath("to-stopped"))
-	require.NoError(t, err)
-	require.Equal(t, "to-stopped", string(content))
-}
-
-// testMovesToLaggingCopy moves files to a copy that has not received them (T360), and to one that restarts before the source asks it (T361).
-func testMovesToLaggingCopy(t *testing.T, ana, ben *device) {
-	ana.startDrive()
 	synced := ana.startSyncedCopy("synced")
-	ana.runShell(`printf 1 > edited; printf 1 > restarted; printf 1 > deleted`)
+	ana.runShell(`cd ~/synced; mv to-drive "$0"; mv "$0/from-drive" .; cp -p in-place new-mtime "$0"; touch "$0/new-mtime"; rm skipped cut.prlock`)
+	delete(files, "cut.prlock")
+	ana.waitUntilBlocked(ana.root, "from-drive")
+	ana.waitUntilBlocked(synced.path, "skipped", "to-drive")
+	ana.runShell(`rm ~/synced/in-place`)
+	ana.waitUntilBlocked(synced.path, "in-place", "skipped", "to-drive")
+	require.Equal(t, files, ben.readRemoteFiles())
+	for _, path := range []string{ana.root, synced.path} {
+		ana.runCLI(0, "resolve", path, "--restore-deletes")
+	}
 	ana.waitUntilSynced()
 	synced.waitUntilSynced()
-
-	synced.stop()
-	ana.runShell(`printf 22 > created; printf 22 > unreceived`)
-	ana.waitUntilSynced()
-	ana.runShell(`mv created ~/synced; mkdir ~/synced/other; printf 33 > ~/synced/other/unreceived; rm unreceived`)
-	ana.waitUntilSynced()
-	files := map[string]string{"edited": "1", "created": "22", "restarted": "1", "deleted": "1"}
 	require.Equal(t, files, ben.readRemoteFiles())
 
-	// The destination finds the server's version of "edited" and "adopted" on its disk while the source is stopped.
+	// A confirmed deletion stays, whatever has happened to the counterpart (T420), and does not wait for the other client (T422).
+	ana.runShell(`chmod 600 ~/synced/deleted; chmod 644 ~/synced/deleted`)
+	require.NoError(t, synced.process.Signal(syscall.SIGSTOP))
+	ana.runShell(`rm deleted`)
+	ana.waitUntilBlocked(ana.root, "deleted")
+	ana.runCLI(0, "resolve", ana.root, "--confirm-deletes")
+	ana.waitUntilSynced()
+	require.NoError(t, synced.process.Signal(syscall.SIGCONT))
+	synced.waitUntilSynced()
+	delete(files, "deleted")
+	require.Equal(t, files, ben.readRemoteFiles())
+	require.NoFileExists(t, filepath.Join(synced.path, "deleted"))
+}
+
+// testMovesToLaggingCopy moves files to a copy that has not received them (T360), while the source is stopped and then starts with --confirm (T365).
+func testMovesToLaggingCopy(t *testing.T, ana, ben *device) {
 	source := ana.startSyncedCopy("source")
-	ana.runShell(`cd ~/source; printf 333 > edited; printf 333 > adopted`)
+	ana.runShellAt(source.path, `printf 1 > edited; printf 1 > copied`)
+	source.waitUntilSynced()
+	ana.startSyncedCopy("synced").stop()
+	ana.runShellAt(source.path, `printf 22 > edited; printf 22 > created; printf 22 > unreceived`)
 	source.waitUntilSynced()
 	source.stop()
-	ana.runShell(`cd ~/source; mv edited adopted restarted ~/synced; rm deleted`)
-	ana.startSyncedCopy("synced").stop()
-	ana.startSyncedCopy("synced")
-	ana.startSyncedCopy("source", "--confirm") // It confirms only the deletion of "deleted" (T365).
-	files = map[string]string{"edited": "333", "adopted": "333", "created": "22", "restarted": "1", "other/unreceived": "33"}
-	require.Equal(t, files, ben.readRemoteFiles())
+	ana.runShellAt(source.path, `mv edited ~/synced; cp created copied ~/synced; rm created copied unreceived`)
+	source = ana.launchSyncedCopy("source", "--confirm")
+	ana.waitUntilBlocked(source.path, "copied", "created")
+	require.Equal(t, map[string]string{"edited": "22", "created": "22", "copied": "1"}, ben.readRemoteFiles())
+	require.FileExists(t, filepath.Join(source.path, "edited"), "a rename onto the counterpart needs no confirmation")
 }
 
 // testMoveOfUnsentSave moves a save that the offline source has not committed, so that the destination commits it (T366).
@@ -145,6 +179,21 @@ func testMoveOfUnsentSave(t *testing.T, ana, ben *device) {
 	ana.runShell(`sleep 1; mv cut ~/synced`) // The delay lets the drive hash the save. The result must not depend on it.
 	synced.waitUntilSynced()
 	ana.link.setConnected(true)
-	ana.waitUntilSynced()
+	testcluster.WaitUntil(t, "the drive has restored or blocked the file", func() bool {
+		report := ana.getStatus()
+		return report.Cursor == ana.getSeq() && (report.State == status.Synced || report.State == status.Blocked)
+	})
 	require.Equal(t, map[string]string{"cut": "22"}, ben.readRemoteFiles())
+}
+
+// testCopyOfAnotherUser has two users on one computer, as in the demo (T420, T421).
+func testCopyOfAnotherUser(t *testing.T, ana, ben *device) {
+	ben.saveRemoteFile("deleted", "deleted")
+	ben.saveRemoteFile("renamed", "renamed")
+	ben.home = ana.home
+	own, other := ana.startSyncedCopy("ana"), ben.startSyncedCopy("ben")
+	ana.runShellAt(own.path, `cp -p ../ben/deleted ../copy; mv ../copy ../ben/deleted; rm deleted; mv renamed ../ben`)
+	own.waitUntilSynced()
+	other.waitUntilSynced()
+	require.Equal(t, map[string]string{"renamed": "renamed"}, ben.readRemoteFiles())
 }

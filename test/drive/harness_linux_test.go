@@ -168,8 +168,13 @@ func (d *device) runCLI(expectedExitCode int, arguments ...string) string {
 // runShell runs script in the root and returns its output.
 func (d *device) runShell(script string) string {
 	d.t.Helper()
+	return d.runShellAt(d.root, script)
+}
+
+func (d *device) runShellAt(directory, script string) string {
+	d.t.Helper()
 	// Go changes the directory of a child while the parent thread is suspended, so the shell does that.
-	command := exec.Command("sh", "-ec", `cd "$0"; `+script, d.root)
+	command := exec.Command("sh", "-ec", `cd "$0"; `+script, directory)
 	command.Env = append(os.Environ(), "HOME="+d.home)
 	d.prepareCommand(command)
 	output, err := command.CombinedOutput()

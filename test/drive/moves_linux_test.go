@@ -18,9 +18,6 @@ import (
 var moveScenarios = map[string]scenario{
 	"MoveToIgnoringNamespace": testMoveToIgnoringNamespace,
 	"MovesWithSyncProcess":    testMovesWithSyncProcess,
-	"MovesBetweenCopies":      testMovesBetweenCopies,
-	"MovesToLaggingCopy":      testMovesToLaggingCopy,
-	"MoveOfUnsentSave":        testMoveOfUnsentSave,
 }
 
 // waitForHeldMove fails if the client of directory commits the deletion of name.

@@ -62,6 +62,7 @@ func TestDriveOfTheService(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(home, "unmounted"), filepath.Join(home, "disk")))
 	waitUntilMounted()
 
+	require.NoFileExists(t, filepath.Join(mountpoint, "project", "a")) // A project that was never opened would become a symlink.
 	runCLI(0, "sync", "project", "complete", "--background")
 	runCLI(0, "mount", "My Drive", "--background", "--cache-size", "1GB")
 	require.NoError(t, os.WriteFile(filepath.Join(mountpoint, "project", "a"), []byte("1"), 0o644))

@@ -23,7 +23,7 @@ import (
 var (
 	binaryPath        = flag.String("binary", "", "path of tessera, built with -tags faults and beside tessera-bench (default: built from this checkout)")
 	clusterPath       = flag.String("cluster", "", "cluster.json of an existing test cluster, whose nodes get no faults from this test")
-	isOneComputer     = flag.Bool("one-computer", false, "let the clients find each other's directories, as on one computer; see T421 in docs/known-issues.md")
+	isOneComputer     = flag.Bool("one-computer", false, "let the clients find each other's directories, as on one computer")
 	isScan            = flag.Bool("scan", false, "run no test, and print the markers in the data directories that the arguments name")
 	scanFilePattern   = flag.String("scan-files", "", "glob of the outputs of -scan, which a run with -cluster reads at its end")
 	recordPath        = flag.String("record", "", "file to which the record, without deliveries, is written as JSON")

@@ -39,6 +39,9 @@ type catalog struct {
 	byName        atomic.Pointer[map[string]*namespace]
 	refreshSignal chan chan struct{}
 	refreshTime   atomic.Int64
+	nameHistory   *nameHistory
+	// historyID is that of the latest list, or nil if that is empty.
+	historyID atomic.Pointer[string]
 
 	mutex      sync.Mutex
 	isKnown    bool
@@ -50,7 +53,8 @@ type catalog struct {
 func newCatalog(ctx context.Context, owner *drive, tasks *sync.WaitGroup) *catalog {
 	c := &catalog{
 		ctx: ctx, drive: owner, tasks: tasks, refreshSignal: make(chan chan struct{}),
-		formerInfo: map[api.NamespaceID]api.Namespace{}, namespaces: map[api.NamespaceID]*namespace{},
+		nameHistory: loadNameHistory(filepath.Join(owner.stateDirectory, "names.json")),
+		formerInfo:  map[api.NamespaceID]api.Namespace{}, namespaces: map[api.NamespaceID]*namespace{},
 	}
 	c.byName.Store(&map[string]*namespace{})
 	return c
@@ -97,7 +101,12 @@ func (c *catalog) addFormerNamespaces() error {
 func (c *catalog) setMembers(members []api.Namespace) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.historyID.Store(nil)
 	for _, info := range members {
+		// A list from shards without a quorum keeps the earlier namespaces, which have the earlier history.
+		if isKept := slices.Contains(c.members, info); !isKept || c.historyID.Load() == nil {
+			c.historyID.Store(&info.HistoryID)
+		}
 		if delete(c.formerInfo, info.ID); c.namespaces[info.ID] == nil {
 			marker := c.drive.getBackingDirectory(info.ID) + retiredSuffix
 			if os.Remove(marker) == nil {
@@ -105,6 +114,7 @@ func (c *catalog) setMembers(members []api.Namespace) {
 			}
 			c.namespaces[info.ID] = c.drive.addNamespace(info)
 		}
+		c.namespaces[info.ID].isLost.Store(false)
 		c.namespaces[info.ID].isReadOnly.Store(info.Role == api.RoleViewer || info.IsArchived)
 	}
 	for _, info := range c.members {
@@ -115,6 +125,9 @@ func (c *catalog) setMembers(members []api.Namespace) {
 	c.members, c.isKnown = members, true
 	c.publishLocked()
 }
+
+// getHistoryID returns the current history of the cluster, or "" if the user has no namespace.
+func (c *catalog) getHistoryID() string { return *cmp.Or(c.historyID.Load(), new("")) }
 
 func compareID(info api.Namespace, id api.NamespaceID) int { return cmp.Compare(info.ID, id) }
 
@@ -150,12 +163,15 @@ func (c *catalog) retireNamespace(former *namespace) {
 }
 
 // isDrained reports whether n is known to have no open file and no change that the server lacks.
+// An acknowledgement from an earlier history proves nothing, so n is lost if it has a complete file from one.
 func (n *namespace) isDrained(ctx context.Context) (isDrained bool) {
 	err := n.handle.Call(ctx, func(running *engine.Engine) error {
 		hasOpenFiles := n.volume.HasOpenFiles()
 		err := running.VerifyLocalTree()
 		report := running.BuildReport()
-		isDrained = !hasOpenFiles && report.State != status.Paused && report.PendingCount+report.BlockedCount == 0
+		cursor, _ := running.GetCursor()
+		n.isLost.Store(cursor.HistoryID != n.drive.catalog.getHistoryID() && running.HasCompleteFiles())
+		isDrained = !hasOpenFiles && !n.isLost.Load() && report.State != status.Paused && report.PendingCount+report.BlockedCount == 0
 		return err
 	})
 	return err == nil && isDrained
@@ -169,7 +185,18 @@ func (c *catalog) publishLocked() {
 	for id, info := range c.formerInfo {
 		byName[formatUniqueName(info)] = c.namespaces[id]
 	}
-	c.byName.Store(&byName)
+	ids := map[string]api.NamespaceID{}
+	for name, published := range byName {
+		ids[name] = published.id
+	}
+	if err := c.nameHistory.addNames(ids); err != nil {
+		c.drive.logger.Warn("cannot store the names of the namespaces", "error", err)
+	}
+	for name, previous := range *c.byName.Swap(&byName) {
+		if byName[name] != previous {
+			c.drive.filesystem.InvalidateName(name)
+		}
+	}
 }
 
 // getNamespaces returns the top directory, which the caller must not change.
@@ -197,14 +224,21 @@ func (c *catalog) serveRefreshes() {
 	}
 }
 
-// refreshNamespaces shows a namespace that was shared a moment ago. It does not wait for a server that is known to be unreachable.
+// refreshNamespaces shows a namespace that was shared a moment ago.
 func (c *catalog) refreshNamespaces(ctx context.Context, minInterval time.Duration) {
-	if c.memberships.GetError() != nil || time.Since(time.Unix(0, c.refreshTime.Load())) < minInterval {
+	if time.Since(time.Unix(0, c.refreshTime.Load())) >= minInterval {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		c.awaitRefresh(ctx)
+	}
+}
+
+// awaitRefresh returns after a refresh, or when ctx ends. It does not wait for a server that is known to be unreachable.
+func (c *catalog) awaitRefresh(ctx context.Context) {
+	if c.memberships.GetError() != nil {
 		return
 	}
 	c.refreshTime.Store(time.Now().UnixNano())
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
 	isDone := make(chan struct{})
 	select {
 	case c.refreshSignal <- isDone:

@@ -8,6 +8,9 @@
 //	lock               excludes a second drive
 //	memberships.json   the namespaces, for a start without the server
 //	namespaces/ID      a backing directory, with the changes that are not yet acknowledged
+//	names.json         the namespaces that each name has led to
+//	links/ID           a symlink to the synced directory that stands for a namespace
+//	ballast            space for the engines, which is released when the volume is full
 //	blocks             the disposable cache of package readcache
 package drive
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +31,8 @@ type namespace struct {
 	handle    *syncer.Handle
 	// isReadOnly is set for a viewer, and for a former member.
 	isReadOnly atomic.Bool
+	// isLost is set for a former namespace that a restore of the cluster has removed, and that has complete files here.
+	isLost atomic.Bool
 	// lastEngine is the running engine, or else the last one, which still knows the directories that are listed.
 	lastEngine atomic.Pointer[engine.Engine]
 
@@ -43,6 +47,22 @@ type namespace struct {
 
 func (d *drive) getBackingDirectory(id api.NamespaceID) string {
 	return filepath.Join(d.stateDirectory, namespacesName, id.String())
+}
+
+// mapPath is the localfs.PathMapper of the mount.
+func (d *drive) mapPath(path string) string {
+	remainder, isBeneath := strings.CutPrefix(path+"/", d.mountpoint+"/")
+	if !isBeneath {
+		return path
+	}
+	name, remainder, _ := strings.Cut(remainder, "/")
+	target := d.catalog.getNamespaces()[name]
+	if target == nil { // The top directory, or an absent entry of it.
+		return filepath.Join(d.stateDirectory, namespacesName, name)
+	} else if d.links.getLastTarget(target.id) != "" {
+		return filepath.Join(d.stateDirectory, linksName, target.id.String(), remainder)
+	}
+	return filepath.Join(target.directory, remainder)
 }
 
 // addNamespace starts no engine unless the backing directory may have unsent changes.
@@ -73,7 +93,13 @@ func (n *namespace) configureEngine(config *engine.Config) (err error) {
 	config.BeginScan, config.PrepareHash = n.tracker.BeginScan, n.volume.PrepareHash
 	config.InstallStaged = func(staged stub.Staged, path string) error { return n.volume.InstallStaged(n.stubs, staged, path) }
 	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
-		return n.linkResolver.ResolveLinks(ctx, filepath.Join(n.drive.mountpoint, n.drive.catalog.getName(n)), linkPaths)
+		return n.linkResolver.ResolveLinks(ctx, filepath.Join(n.drive.mountpoint, n.drive.catalog.getName(n)), linkPaths, n.drive.mapPath)
+	}
+	config.HasFormerFile = func(path string) bool {
+		return slices.ContainsFunc(n.drive.catalog.nameHistory.listRivals(n.id), func(rival api.NamespaceID) bool {
+			_, err := os.Lstat(filepath.Join(n.drive.getBackingDirectory(rival), path))
+			return err == nil
+		})
 	}
 	return nil
 }
@@ -88,6 +114,10 @@ func (n *namespace) stop() error {
 }
 
 func (n *namespace) GetDirectory() string { return n.directory }
+
+func (n *namespace) FindLinkTarget(ctx context.Context) string {
+	return n.drive.links.findTarget(ctx, n.id)
+}
 
 func (n *namespace) IsReadOnly() bool { return n.isReadOnly.Load() }
 

@@ -27,7 +27,9 @@ func (d *drive) handleRequest(ctx context.Context, request ipc.Request) status.R
 	if !isPinRequest && !slices.Contains([]ipc.Request{ipc.GetStatus, ipc.FinishVerification, ipc.ConfirmDeletions, ipc.RestoreDeletions}, command) {
 		return newRefusal(fmt.Errorf("a drive does not support the request %q", command))
 	}
-	d.filesystem.FlushMappings()
+	if d.filesystem.FlushMappings(); command == ipc.FinishVerification { // A name may have passed to another namespace since the last poll.
+		d.catalog.awaitRefresh(ctx)
+	}
 	var report status.Report
 	switch target := d.catalog.getNamespaces()[name]; {
 	case name == "" && isPinRequest:
@@ -74,10 +76,17 @@ func (d *drive) getStatus(ctx context.Context, request ipc.Request) status.Repor
 }
 
 func (n *namespace) sendRequest(ctx context.Context, request ipc.Request) status.Report {
-	if n.volume.FlushScans(); request == ipc.GetStatus {
-		return n.handle.GetStatus(ctx)
+	if target := n.FindLinkTarget(ctx); target != "" {
+		return getLinkedStatus(ctx, target, request)
+	} else if n.volume.FlushScans(); request != ipc.GetStatus {
+		return n.handle.SendRequest(request)
 	}
-	return n.handle.SendRequest(request)
+	report := n.handle.GetStatus(ctx)
+	if n.isLost.Load() {
+		report.State, report.Reason = status.Blocked, fmt.Sprintf("the cluster was restored from a backup in which you do not have this project, so this drive may have the only copy "+
+			"of its files; copy them to another project, then stop the drive and delete %s", n.directory)
+	}
+	return report
 }
 
 func (n *namespace) setPinned(ctx context.Context, path string, isPinned bool) error {

@@ -46,6 +46,7 @@ type drive struct {
 	throttle                   *writeThrottle
 	filesystem                 *fusefs.Filesystem
 	catalog                    *catalog
+	links                      linkTable
 	// stateInfo identifies the state directory that this run has locked.
 	stateInfo os.FileInfo
 }
@@ -79,12 +80,14 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 	var tasks sync.WaitGroup
 	var stateErr error
 	ctx, cancel := context.WithCancel(ctx)
-	d.catalog = newCatalog(ctx, d, &tasks)
+	d.catalog, d.links.drive = newCatalog(ctx, d, &tasks), d
+	defer manager.SetPathMapper(d.mapPath)()
 	d.filesystem = fusefs.New(d.catalog, d.cache, d.stateDirectory, d.logger)
 	if err = d.catalog.loadNamespaces(); err == nil {
 		tasks.Go(func() {
 			for wait.Sleep(ctx, budgetInterval) == nil {
 				d.adjustCacheSize()
+				d.adjustBallast()
 			}
 		})
 		tasks.Go(func() {

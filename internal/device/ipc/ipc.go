@@ -35,8 +35,6 @@ const (
 	RestoreDeletions Request = "restore_deletions"
 	// FinishVerification lifts the limit on the reads that follow a crash or reboot, because a user waits for them.
 	FinishVerification Request = "finish_verification"
-	// FindOverwrites has a JSON array of file IDs as its argument. Another client asks which of them an application has overwritten.
-	FindOverwrites Request = "find_overwrites"
 )
 
 // WithPath returns r with an argument.

@@ -26,7 +26,7 @@ func TestResolveLinksFindsPathsThatReturnToTheRoot(t *testing.T) {
 	}
 	var resolver LinkResolver
 	for linkPath, expected := range map[string][]string{"chained": {"v1"}, "nested": {"v2/shot"}, "root": {"."}, "python": nil, "dangling": nil, "loop": nil} {
-		targetPaths, err := resolver.ResolveLinks(t.Context(), rootPath, []string{linkPath})
+		targetPaths, err := resolver.ResolveLinks(t.Context(), rootPath, []string{linkPath}, nil)
 		require.NoError(t, err, linkPath)
 		require.Equal(t, expected, targetPaths, linkPath)
 	}
@@ -38,10 +38,10 @@ func TestBlockedResolutionFailsLaterOnesUntilItReturns(t *testing.T) {
 	release := make(chan struct{})
 	_, err := resolver.runResolution(ctx, func() ([]string, error) { cancel(); <-release; return nil, nil })
 	require.ErrorIs(t, err, context.Canceled)
-	_, err = resolver.ResolveLinks(t.Context(), t.TempDir(), nil)
+	_, err = resolver.ResolveLinks(t.Context(), t.TempDir(), nil, nil)
 	require.ErrorIs(t, err, errResolutionTimeout)
 	close(release)
 	require.Eventually(t, func() bool { return !resolver.isRunning.Load() }, time.Minute, time.Millisecond)
-	_, err = resolver.ResolveLinks(t.Context(), t.TempDir(), nil)
+	_, err = resolver.ResolveLinks(t.Context(), t.TempDir(), nil, nil)
 	require.NoError(t, err)
 }

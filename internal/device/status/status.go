@@ -64,18 +64,6 @@ type Notice struct {
 	Message string    `json:"message"`
 }
 
-// OverwriteState says whether an application has written the local entry of a file on the server.
-type OverwriteState string
-
-// The values of OverwriteState. NotReceived means that no local entry is known to correspond to the file.
-// Committed means that an application has written it, and that the engine has committed those bytes.
-const (
-	Overwritten    OverwriteState = "overwritten"
-	NotOverwritten OverwriteState = "not_overwritten"
-	Committed      OverwriteState = "committed"
-	NotReceived    OverwriteState = "not_received"
-)
-
 // Report is the status of a synced directory.
 type Report struct {
 	Directory string          `json:"directory"`
@@ -92,8 +80,6 @@ type Report struct {
 	// VerificationNumber is set while the client compares the disk with its state for this request.
 	// A request that repeats the number gets the result of that comparison.
 	VerificationNumber uint64 `json:"verification_number,omitempty"`
-	// Overwrites is set only in the reply to ipc.FindOverwrites.
-	Overwrites map[api.FileID]OverwriteState `json:"overwrites,omitempty"`
 
 	EntryCount        int `json:"entry_count"`
 	PendingCount      int `json:"pending_count"`

@@ -32,6 +32,8 @@ const (
 	Moved
 	// Overwritten is the hydration or truncation of a stub.
 	Overwritten
+	// Omitted marks a stub that has left the synced tree by a move. The engine records it, and DropRecords keeps it until ClearOmission.
+	Omitted
 
 	aliasKind = 1 << 31
 	dropKind  = 1 << 30
@@ -189,6 +191,37 @@ func (f *Filesystem) GetChange(identity uint64) Change {
 	return 0
 }
 
+// RecordOmission adds Omitted to the record of identity.
+func (f *Filesystem) RecordOmission(identity uint64) {
+	f.log.mutex.Lock()
+	defer f.log.mutex.Unlock()
+	f.log.getRecordLocked(identity).change |= Omitted
+	f.log.writeLocked(appendRecord(nil, uint32(Omitted), identity, 0))
+}
+
+// ClearOmission lets DropRecords forget identity, unless that entry has a change after endSeq.
+func (f *Filesystem) ClearOmission(identity, endSeq uint64) (isCleared bool) {
+	f.log.mutex.Lock()
+	defer f.log.mutex.Unlock()
+	current := f.log.getRecordLocked(identity)
+	if isCleared = current.activeCount == 0 && current.endSeq <= endSeq; isCleared {
+		current.change &^= Omitted
+	}
+	return isCleared
+}
+
+// ListOmissions returns the identities that have Omitted.
+func (f *Filesystem) ListOmissions() (identities []uint64) {
+	f.log.mutex.RLock()
+	defer f.log.mutex.RUnlock()
+	for identity, current := range f.log.records {
+		if current.change&Omitted != 0 {
+			identities = append(identities, identity)
+		}
+	}
+	return identities
+}
+
 // MapIdentity returns the localfs.Info.Identity that f reports for an inode of the backing directory.
 func (f *Filesystem) MapIdentity(physicalIdentity uint64) uint64 {
 	f.log.mutex.RLock()
@@ -249,7 +282,7 @@ func (l *recordLog) dropRecords(endSeq uint64, isKnown func(identity uint64) boo
 	defer l.mutex.Unlock()
 	var data []byte
 	for identity, current := range l.records {
-		if current.activeCount == 0 && current.endSeq <= endSeq {
+		if current.activeCount == 0 && current.endSeq <= endSeq && current.change&Omitted == 0 {
 			data = appendRecord(data, dropKind, identity, 0)
 			delete(l.records, identity)
 		}

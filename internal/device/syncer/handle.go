@@ -144,6 +144,10 @@ func (h *Handle) awaitEngine(ctx context.Context) (*engine.Engine, <-chan struct
 		}
 		select {
 		case <-changed:
+		case <-time.After(stallCheckInterval):
+			if err := h.GetStallError(); err != nil { // The engine cannot open its state.
+				return nil, nil, err
+			}
 		case <-h.ctx.Done():
 			return nil, nil, ErrStopped
 		case <-ctx.Done():

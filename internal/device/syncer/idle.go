@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
@@ -98,7 +99,7 @@ func (s *supervisor) awaitFirstUse(ctx context.Context) bool {
 	if _, err := os.Lstat(s.directory.Path); s.directory.IdleTimeout == 0 || !errors.Is(err, fs.ErrNotExist) || s.sessionError.Load() != nil {
 		return true
 	}
-	s.awaitUse(ctx, status.Report{Namespace: s.directory.Namespace, State: status.Synced}, nil)
+	s.awaitUse(ctx, status.Report{Namespace: s.directory.Namespace, State: status.Synced}, nil, nil)
 	return ctx.Err() == nil
 }
 
@@ -108,32 +109,73 @@ func (s *supervisor) awaitActivity(ctx context.Context) {
 	if s.directory.IdleTimeout == 0 || atomicfile.ReadVersionedJSON(s.directory.getStatePath(idleRecordName), idleFormatVersion, &record) != nil {
 		return
 	}
-	events := inbox.New()
-	s.stream.updateSubscriber(api.Cursor{Namespace: s.directory.Namespace, Seq: record.Report.Cursor, HistoryID: record.HistoryID}, events)
+	events, cursor := inbox.New(), api.Cursor{Namespace: s.directory.Namespace, Seq: record.Report.Cursor, HistoryID: record.HistoryID}
+	s.stream.updateSubscriber(cursor, events)
 	defer s.stream.removeSubscriber(s.directory.Namespace)
-	s.awaitUse(ctx, record.Report, events)
+	s.awaitUse(ctx, record.Report, events, &cursor)
 }
 
-// awaitUse answers status requests with report meanwhile. events, if set, receives the entries of the namespace.
-func (s *supervisor) awaitUse(ctx context.Context, report status.Report, events *inbox.Inbox) {
+// checkCursor asks the server until it answers or ctx ends. The result says whether cursor is the end of the journal.
+func (s *supervisor) checkCursor(ctx context.Context, cursor api.Cursor) <-chan bool {
+	result := make(chan bool, 1)
+	go func() {
+		for failureCount := 0; ; failureCount++ {
+			namespace, err := s.config.Client.GetNamespace(ctx, cursor.Namespace)
+			if err == nil || api.GetCode(err) == api.CodeNamespaceNotFound {
+				result <- err == nil && namespace.Seq == cursor.Seq && namespace.HistoryID == cursor.HistoryID
+				return
+			} else if wait.Sleep(ctx, sessionBackoff.GetDelay(failureCount)) != nil {
+				return
+			}
+		}
+	}()
+	return result
+}
+
+// awaitUse answers status requests with report meanwhile. events and cursor are nil for a directory without a state. Otherwise events receives
+// the entries after cursor, and the state is pending from a start or a reconnection until the server has confirmed that there are none.
+func (s *supervisor) awaitUse(ctx context.Context, report status.Report, events *inbox.Inbox, cursor *api.Cursor) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	s.siblings.StopEngine(s.directory.Namespace)
-	s.lastReport.Store(&report)
-	s.sessionError.Store(nil)
-	s.handle.setEngine(nil, nil)
 	outdated := report
 	outdated.State = status.Pending
-	defer s.lastReport.Store(&outdated)
 	var wakeups <-chan struct{}
 	var startTimer <-chan time.Time
+	var isCurrent <-chan bool
 	if events != nil {
 		wakeups = events.Wakeups()
 	}
+	confirmCursor := func() {
+		if s.lastReport.Store(&outdated); isCurrent == nil {
+			isCurrent = s.checkCursor(ctx, *cursor)
+		}
+	}
+	scheduleStart := func() {
+		s.lastReport.Store(&outdated)
+		wakeups, isCurrent, startTimer = nil, nil, time.After(s.backgroundStarts.Reserve().Delay())
+	}
+	if cursor != nil && !s.hasStarted {
+		confirmCursor()
+	} else {
+		s.lastReport.Store(&report)
+	}
+	s.sessionError.Store(nil)
+	s.handle.setEngine(nil, nil)
+	defer s.lastReport.Store(&outdated)
 	for {
 		select {
 		case <-wakeups:
 			if delivery := events.TakeDelivery(); len(delivery.Entries) > 0 || delivery.NeedsJournalRead && !delivery.IsReconnected || s.stream.isRefused(s.directory.Namespace) {
-				s.lastReport.Store(&outdated)
-				wakeups, startTimer = nil, time.After(s.backgroundStarts.Reserve().Delay())
+				scheduleStart()
+			} else if delivery.IsReconnected {
+				confirmCursor()
+			}
+		case isConfirmed := <-isCurrent:
+			if isCurrent = nil; isConfirmed {
+				s.lastReport.Store(&report)
+			} else {
+				scheduleStart()
 			}
 		case pending := <-s.requests:
 			if pending.kind != ipc.GetStatus || len(s.handle.useSignal) > 0 {

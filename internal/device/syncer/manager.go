@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
 )
 
@@ -38,8 +39,9 @@ type Manager struct {
 	// onStartError, if set, receives the reason why a directory cannot be claimed, which is then not retried.
 	onStartError func(err error)
 
-	mutex  sync.Mutex
-	groups []*group
+	mutex      sync.Mutex
+	groups     []*group
+	pathMapper localfs.PathMapper
 }
 
 // group holds up to api.MaxCursorsPerWatch directories with distinct namespaces. They share a watch stream
@@ -48,7 +50,7 @@ type group struct {
 	*Manager
 	stream   *stream
 	siblings *siblings.Registry
-	// rootPaths has the paths of the claimed directories as keys.
+	// rootPaths has the namespace of each claimed directory by its path.
 	rootPaths sync.Map
 	// handles is guarded by Manager.mutex.
 	handles map[api.NamespaceID]*Handle
@@ -77,6 +79,20 @@ func NewManager(ctx context.Context, config Config) *Manager {
 
 // GetClient returns the client of the engines.
 func (m *Manager) GetClient() *client.Client { return m.config.Client }
+
+// SetPathMapper keeps all directories from following symlinks through the mount that this process serves, until remove is called.
+func (m *Manager) SetPathMapper(mapper localfs.PathMapper) (remove func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.pathMapper = mapper
+	return func() { m.SetPathMapper(nil) }
+}
+
+func (m *Manager) getPathMapper() localfs.PathMapper {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.pathMapper
+}
 
 // Add starts syncing directories, and returns their handles in the same order. After Close, the handles are stopped.
 func (m *Manager) Add(directories ...Directory) []*Handle {

@@ -56,6 +56,23 @@ func (s *session) updateRegistration(historyID string) {
 	}
 }
 
+// userName is the file in the state directory that names the user who last synced there. Two users of one computer have unrelated copies.
+const userName = "user"
+
+func readUser(rootPath string) string {
+	user, _ := os.ReadFile(getStatePath(rootPath, userName)) // A directory without it may belong to any user.
+	return string(user)
+}
+
+func (s *session) storeUser(user string) {
+	if user == "" || user == s.user {
+		return
+	}
+	if s.user = user; readUser(s.directory.Path) != user {
+		_ = atomicfile.WriteBytes(s.directory.getStatePath(userName), 0o600, []byte(user)) // See readUser.
+	}
+}
+
 func addToRegistry(registry, path string) error {
 	filePath := filepath.Join(registry, formatRegistryName(path))
 	if _, err := os.Stat(filePath); err == nil {
@@ -91,6 +108,19 @@ func ListRunningPaths() []string {
 		return nil
 	}
 	return slices.DeleteFunc(readRegistry(registry), func(path string) bool { return !ipc.IsListening(path) })
+}
+
+// ListRunningCopies returns the user of each directory that a running process keeps in sync with the history historyID, by path.
+// It leaves out the backing directories of drives, and runs with --once.
+func ListRunningCopies(historyID string) (users map[string]string) {
+	users = map[string]string{}
+	registeredPaths := listRegisteredPaths(historyID)
+	for _, path := range ListRunningPaths() {
+		if slices.Contains(registeredPaths, path) {
+			users[path] = readUser(path)
+		}
+	}
+	return users
 }
 
 func listRegisteredPaths(historyID string) (paths []string) {

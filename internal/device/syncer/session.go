@@ -41,8 +41,8 @@ type session struct {
 	marker             os.FileInfo // Of the process lock, which identifies the root.
 	reportTime         time.Time
 	hasUnreportedEvent bool
-	// historyID is that of the last registration.
-	historyID string
+	// historyID and user are those of the last registration.
+	historyID, user string
 	// loginCount is loginFollower.replacementCount at the start of the session.
 	loginCount int64
 	// activityTime is that of the start, the last change of the cursor or the last check for idleness.
@@ -82,9 +82,10 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 		config.AdmitVerification = func(byteCount int64) bool { return s.isAwaited.Load() || s.verifications.admit(time.Now(), byteCount) }
 	}
 	config.FindDestinations = newDestinationFinder(s.group, s.directory.Path).findDestinations
+	config.MovedVersions = &movedVersions{namespace: s.namespace}
 	rootPath := s.directory.Path
 	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
-		return s.linkResolver.ResolveLinks(ctx, rootPath, linkPaths)
+		return s.linkResolver.ResolveLinks(ctx, rootPath, linkPaths, s.getPathMapper())
 	}
 	config.StoreExclusions = func(excludedPaths []string) error {
 		s.directory.ExcludedPaths = slices.Compact(slices.Sorted(slices.Values(excludedPaths)))
@@ -225,6 +226,7 @@ func (s *session) runStep(ctx context.Context) (idleTime time.Duration, err erro
 	idleTime, err = s.engine.RunStep(ctx)
 	if cursor, isValid := s.engine.GetCursor(); isValid {
 		s.stream.updateSubscriber(cursor, s.engine.Inbox)
+		s.storeUser(s.engine.GetUser())
 		if s.updateRegistration(cursor.HistoryID); cursor != s.cursor {
 			s.cursor, s.activityTime = cursor, time.Now()
 		}
@@ -239,9 +241,6 @@ func (s *session) executeRequest(ctx context.Context, pending request) error {
 	defer close(pending.reply)
 	if s.directory.Frontend == nil {
 		s.watcher.FlushEvents(ctx)
-	}
-	if command, argument := pending.kind.SplitPath(); command == ipc.FindOverwrites {
-		return s.reportOverwrites(argument, pending.reply)
 	}
 	switch pending.kind {
 	case ipc.ConfirmDeletions:

@@ -117,7 +117,7 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	s.sessionError.Store(nil)
 	s.handle.setEngine(nil, nil)
 	if s.namespace == s.handle.directory.Namespace { // After Reopen it may be one that the siblings do not know.
-		s.rootPaths.Store(s.directory.Path, nil)
+		s.rootPaths.Store(s.directory.Path, s.namespace)
 		defer s.rootPaths.Delete(s.directory.Path)
 	}
 	if err := s.directory.recordVolume(); err != nil {
@@ -163,9 +163,14 @@ func isRecoverable(err error) bool {
 	return isSystemError || errors.Is(err, errLoginReplaced) || errors.Is(err, errRootMissing) || errors.Is(err, localdb.ErrWriteFailed) || errors.Is(err, statedb.ErrCorrupt)
 }
 
+func isBackingDirectory(path string) bool {
+	_, err := os.Stat(filepath.Join(path, stub.Directory))
+	return err == nil
+}
+
 // claimDirectory takes the lock that excludes other sync processes, and stores the binding.
 func (s *supervisor) claimDirectory() (*flock.Flock, error) {
-	if _, err := os.Stat(filepath.Join(s.directory.Path, stub.Directory)); err == nil && s.directory.Frontend == nil {
+	if isBackingDirectory(s.directory.Path) && s.directory.Frontend == nil {
 		return nil, fmt.Errorf("%s %w", s.directory.Path, errBackingDirectory)
 	}
 	lock := flock.New(s.directory.getStatePath(processLockName))

@@ -38,6 +38,8 @@ type download struct {
 	output localfs.File
 	// resumableSize is the size that an interrupted download left.
 	resumableSize int64
+	// claimedBytes is its part of Manager.claimedBytes.
+	claimedBytes int64
 	// prefetched is nil unless the download has taken a prefetch.
 	prefetched *prefetchedBlocks
 	failure    atomic.Pointer[error]
@@ -77,7 +79,11 @@ func (m *Manager) DownloadFiles(ctx context.Context, files []*File) {
 	var syncs errgroup.Group
 	syncs.SetLimit(parallelSyncCount)
 	for _, current := range downloads {
-		syncs.Go(func() error { current.Err = m.finishDownload(current); return nil })
+		syncs.Go(func() error {
+			current.Err = m.finishDownload(current)
+			m.claimedBytes.Add(-current.claimedBytes)
+			return nil
+		})
 	}
 	_ = syncs.Wait()
 	m.recordBlocks(files)
@@ -130,13 +136,19 @@ func (m *Manager) openDownloads(ctx context.Context, files []*File) (downloads [
 			}
 		}
 		neededBytes := max(0, file.Content.Size-countZeroBytes(file.blocks)-current.resumableSize)
-		if neededBytes > max(0, freeBytes[directory]) {
-			file.Err = fmt.Errorf("download needs %d bytes, %d are available: %w (ENOSPC)", neededBytes, max(0, freeBytes[directory]), syscall.ENOSPC)
+		availableBytes := max(0, freeBytes[directory])
+		if m.ReservesSpace {
+			availableBytes = max(0, m.Filesystem.GetFreeBytes(directory)-reservedBytes-m.claimedBytes.Add(neededBytes)+neededBytes)
+			current.claimedBytes = neededBytes
+		}
+		if neededBytes > availableBytes {
+			file.Err = fmt.Errorf("download needs %d bytes, %d are available: %w (ENOSPC)", neededBytes, availableBytes, syscall.ENOSPC)
 		} else if current.output, file.Err = m.Filesystem.OpenWritable(file.Path); file.Err == nil {
 			freeBytes[directory] -= neededBytes
 			downloads = append(downloads, current)
 			continue
 		}
+		m.claimedBytes.Add(-current.claimedBytes)
 		m.releasePrefetch(current.prefetched)
 	}
 	return downloads

@@ -51,6 +51,9 @@ type Manager struct {
 	// PrepareHash, if set, precedes the hash of the file that has info. It writes what a drive's kernel still holds, or returns why the file is incomplete.
 	PrepareHash func(info localfs.Info) error
 
+	// ReservesSpace counts the whole size of each running download as used, so that concurrent ones cannot fill the volume.
+	// It may postpone a download that would fit. A drive sets it, because its evictions need free space.
+	ReservesSpace bool
 	// IsSequential makes streams and prefetches use one goroutine at a time, so that a simulation can replay them.
 	IsSequential bool
 
@@ -60,6 +63,8 @@ type Manager struct {
 	UploadedBytes, DownloadedBytes atomic.Int64
 
 	prefetches prefetchSet
+	// claimedBytes is the space that running downloads have reserved.
+	claimedBytes atomic.Int64
 }
 
 // File is one file of a batch. A failure of one file does not affect the others.

@@ -53,9 +53,12 @@ func (f *Filesystem) fillEntry(out *fuse.EntryOut, target *node, info localfs.In
 	f.fillAttributes(&out.Attr, target, info)
 }
 
-// statRoot describes the top directory or the root of a volume, without starting an engine.
+// statRoot describes the top directory or an entry of it, without starting an engine.
 func (f *Filesystem) statRoot(root *node) localfs.Info {
 	info := localfs.Info{Kind: localfs.KindDirectory, Permissions: 0o755, ModifiedTime: f.startTime.UnixNano(), ChangeTime: f.startTime.UnixNano()}
+	if linkTarget := root.linkTarget.Load(); linkTarget != nil {
+		info.Permissions, info.Size = 0o777, int64(len(*linkTarget))
+	}
 	var stat unix.Stat_t
 	if root.volume != nil && unix.Stat(root.volume.store.GetDirectory(), &stat) == nil {
 		info.ModifiedTime, info.ChangeTime = stat.Mtim.Nano(), stat.Ctim.Nano()

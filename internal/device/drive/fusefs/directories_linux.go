@@ -64,7 +64,8 @@ func (f *Filesystem) listEntries(request *requestContext, opened *directoryHandl
 	if directory.volume == nil {
 		volumes := f.catalog.ListVolumes(request)
 		for _, name := range slices.Sorted(maps.Keys(volumes)) {
-			entries = append(entries, fuse.DirEntry{Name: name, Mode: unix.S_IFDIR, Ino: volumes[name].root.inodeNumber})
+			found := volumes[name].findTopEntry(request)
+			entries = append(entries, fuse.DirEntry{Name: name, Mode: fileTypes[found.kind], Ino: found.inodeNumber})
 		}
 		return entries, nil
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 )
 
-// volumeEntryTimeout is short, because no invalidation follows a change of the catalog.
+// volumeEntryTimeout is short, because no invalidation follows the start of a synced directory that replaces a volume.
 const volumeEntryTimeout = time.Second
 
 // Lookup implements fuse.RawFileSystem. The kernel caches no absence, so a lookup, and with it a listing, precedes each creation.
@@ -25,7 +25,8 @@ func (f *Filesystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 	if volume == nil {
 		return f.finishRequest(request, syscall.ENOENT)
 	}
-	f.fillEntry(out, volume.root, f.statRoot(volume.root))
+	found := volume.findTopEntry(request)
+	f.fillEntry(out, found, f.statRoot(found))
 	out.SetEntryTimeout(volumeEntryTimeout)
 	return f.finishRequest(request, nil)
 }
@@ -130,6 +131,9 @@ func (f *Filesystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, t
 // Readlink implements fuse.RawFileSystem.
 func (f *Filesystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	target := f.table.getNode(header.NodeId)
+	if linkTarget := target.linkTarget.Load(); linkTarget != nil {
+		return []byte(*linkTarget), fuse.OK
+	}
 	target.volume.pathLock.RLock()
 	defer target.volume.pathLock.RUnlock()
 	buffer, length := make([]byte, unix.PathMax), 0

@@ -3,13 +3,14 @@ package fusefs
 import (
 	"io"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 )
 
-// prepareIgnoredMove lists the whole directory at source if target is an ignored path. The engine installs nothing
-// there, so a directory that is not listed before the move would lose its entries. Other moves list nothing.
+// prepareIgnoredMove lists the whole directory at source if scans may omit target or entries beneath it. The engine installs
+// nothing there, so a directory that is not listed before the move would lose its entries. Other moves list nothing.
 func (v *Volume) prepareIgnoredMove(request *requestContext, source, target location) error {
 	moved := v.filesystem.table.findNode(source.parent, source.name)
 	if moved == nil || moved.kind != localfs.KindDirectory {
@@ -22,7 +23,7 @@ func (v *Volume) prepareIgnoredMove(request *requestContext, source, target loca
 	if sourceErr != nil || targetErr != nil {
 		return nil // The rename reports it.
 	}
-	if rules := v.readIgnoreRules(); rules.IsIgnored(targetPath, true) {
+	if rules := v.readIgnoreRules(); rules.IsIgnored(targetPath, true) || api.ValidatePath(targetPath) != nil || rules.MayChangeBeneath(sourcePath, targetPath) {
 		v.FlushScans()
 		return v.listSubtree(request, rules, sourcePath, identity)
 	}

@@ -63,6 +63,11 @@ func (q *invalidationQueue) sendInvalidations(ctx context.Context, server *fuse.
 	})
 }
 
+// InvalidateName follows a change of the catalog that gives name to another volume, or to none.
+func (f *Filesystem) InvalidateName(name string) {
+	f.invalidations.add(invalidation{fuse.FUSE_ROOT_ID, name})
+}
+
 // FlushInvalidations returns once programs see every change that an engine has made so far, or ctx ends.
 func (f *Filesystem) FlushInvalidations(ctx context.Context) error {
 	f.invalidations.mutex.Lock()

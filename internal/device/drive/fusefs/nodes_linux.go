@@ -15,9 +15,10 @@ import (
 // node is an inode that the kernel knows, or an ancestor of one.
 type node struct {
 	id uint64
-	// volume is nil for the top directory.
-	volume *Volume
-	kind   localfs.Kind
+	// volume is nil for the top directory, and for a symlink in it, which has linkTarget.
+	volume     *Volume
+	linkTarget atomic.Pointer[string]
+	kind       localfs.Kind
 	// inodeNumber is the st_ino. It outlasts hydration.
 	inodeNumber uint64
 	// watchKey is the localfs.Info.GetWatchKey of a directory.
@@ -88,6 +89,13 @@ func (t *nodeTable) addRoot(volume *Volume, inodeNumber uint64) *node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.addNodeLocked(volume, localfs.KindDirectory, inodeNumber)
+}
+
+// addLink returns a symlink of the top directory, which is never forgotten.
+func (t *nodeTable) addLink(inodeNumber uint64) *node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.addNodeLocked(nil, localfs.KindSymlink, inodeNumber)
 }
 
 // getPath returns the path and identity of target. Its error, ESTALE, makes the kernel look up the name again.

@@ -21,6 +21,8 @@ type Store interface {
 	// GetDirectory returns the absolute path of the backing directory, which may be absent before Acquire.
 	GetDirectory() string
 	IsReadOnly() bool
+	// FindLinkTarget returns "" unless the top directory has a symlink in place of the volume. It needs no Acquire.
+	FindLinkTarget(ctx context.Context) string
 	// Acquire starts the engine, and keeps it running until release is called. Its first result is the same in all calls.
 	// The methods below are called only after it has succeeded.
 	Acquire(ctx context.Context) (stubs *stub.Filesystem, release func(), err error)
@@ -41,6 +43,8 @@ type Volume struct {
 	filesystem *Filesystem
 	store      Store
 	root       *node
+	// getLink returns the node of that symlink.
+	getLink func() *node
 	// pathLock is shared by requests that use a path, and exclusive for changes of the paths of nodes.
 	pathLock sync.RWMutex
 	// movedPaths, which pathLock guards, are the sources and targets of the directory moves since the last scan began.
@@ -65,7 +69,18 @@ func (f *Filesystem) AddVolume(store Store) *Volume {
 	volume, hash := &Volume{filesystem: f, store: store, scanSemaphore: make(chan struct{}, 1)}, fnv.New64a()
 	hash.Write([]byte(store.GetDirectory()))
 	volume.root = f.table.addRoot(volume, hash.Sum64())
+	volume.getLink = sync.OnceValue(func() *node { return f.table.addLink(^volume.root.inodeNumber) })
 	return volume
+}
+
+// findTopEntry returns the node that stands for v in the top directory.
+func (v *Volume) findTopEntry(ctx context.Context) *node {
+	target := v.store.FindLinkTarget(ctx)
+	if target == "" {
+		return v.root
+	}
+	v.getLink().linkTarget.Store(&target)
+	return v.getLink()
 }
 
 // HasOpenFiles reports whether a process has a file of v open.

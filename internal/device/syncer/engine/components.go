@@ -96,6 +96,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.transfers = &transfer.Manager{
 		Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem, Database: config.Database, LookupPath: e.trees.LookupLocalPath,
 		ReadCache: config.Stubs.GetReadCache(), FindHydratedList: config.Stubs.FindHydratedList, PrepareHash: config.PrepareHash,
+		ReservesSpace: config.Stubs != nil,
 	}
 	e.lostChanges = fork.NewTracker(e.trees, &state.LostChanges, config.Database)
 	e.retained = retention.NewStore(retention.Config{
@@ -134,7 +135,9 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Transfers: e.transfers, Retained: e.retained, Inbox: e.Inbox, Queue: e.queue, Accesses: e.accesses,
 		Volumes: e.volumes, Filesystem: config.Filesystem, Now: config.Now, Delays: config.Delays, RemovalDelay: config.RemovalDelay,
 	})
-	e.predecessors = predecessors.NewLog(predecessors.Config{Trees: e.trees, State: e.state, Database: config.Database})
+	e.predecessors = predecessors.NewLog(predecessors.Config{
+		Trees: e.trees, State: e.state, Database: config.Database, MovedVersions: config.MovedVersions, HasFormerFile: config.HasFormerFile,
+	})
 	e.scanner.OnOmission, e.scanner.GetHistoryID = e.predecessors.RecordOmission, func() string { return state.HistoryID }
 	if config.Stubs == nil { // A drive has no selection, and its ignored stubs have rules of their own.
 		e.scanner.Bases = &state.OmittedBases

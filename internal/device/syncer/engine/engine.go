@@ -29,6 +29,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/commits"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/predecessors"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/remote"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
@@ -125,6 +126,10 @@ type Config struct {
 	Siblings *siblings.Registry
 	// FindDestinations, if set, runs in a job.
 	FindDestinations holds.DestinationFinder
+	// MovedVersions, if set, is shared with the other synced directories of this computer.
+	MovedVersions predecessors.MovedVersions
+	// HasFormerFile, if set, reports whether applications may have loaded a file of another namespace by the local path filePath.
+	HasFormerFile func(filePath string) bool
 	// ResolveLinks, if set, runs in a job. It is localfs.LinkResolver.ResolveLinks for the synced directory.
 	ResolveLinks func(ctx context.Context, linkPaths []string) (targetPaths []string, err error)
 }
@@ -211,6 +216,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.renamedFiles.trackNode(node)
 	e.accesses.TrackNode(node)
 	e.predecessors.TrackNode(node)
+	e.predecessors.TrackDeletion(node)
 	e.classifier.TrackNode(node)
 	e.volumes.TrackMountPoint(node)
 	e.config.Siblings.TrackNode(e.config.Namespace, node, e.config.Now, e.scanner.DescribeDeparture)
@@ -256,6 +262,7 @@ func (e *Engine) runComponents(ctx context.Context) (idleTime time.Duration, err
 	e.gate.PrioritizeRequests()
 	e.planActions(ctx)
 	e.storage.UpdateStorage()
+	e.storage.HydrateOmittedStubs(ctx)
 	e.uploads.DeleteAbandonedPackages()
 	e.holds.ReportMassChange()
 	if err := e.permissions.UpdateLockedPermissions(); err != nil {
@@ -309,6 +316,9 @@ func (e *Engine) IsSettled() bool {
 
 // GetCursor returns the journal position of the remote tree, if it has been listed and the user is still a member.
 func (e *Engine) GetCursor() (cursor api.Cursor, isValid bool) { return e.session.GetCursor() }
+
+// GetUser returns the name of the user, or "" until the server has answered.
+func (e *Engine) GetUser() string { return e.session.GetIdentity().User }
 
 // Stop records a clean shutdown. No step may follow it.
 func (e *Engine) Stop() error {

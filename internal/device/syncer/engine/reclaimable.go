@@ -30,3 +30,13 @@ func (e *Engine) MeasureReclaimableSpace(isOpen func(path string) bool) (space R
 	space.IsProgressing = space.IsProgressing && e.session.GetOfflineError() == nil
 	return space, nil
 }
+
+// HasCompleteFiles reports whether the bytes of any synced file are on this device.
+func (e *Engine) HasCompleteFiles() bool {
+	for node := range e.trees.All() {
+		if node.Kind == localfs.KindFile && node.Local != nil && !node.IsStub() && node.Local.Size > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -19,37 +18,6 @@ func (e *Engine) BuildOfflineReport() (status.Report, error) {
 	e.restoration.ScheduleCheck(false)
 	err := e.local.ScanChanges()
 	return e.BuildReport(), err
-}
-
-// FindOverwrites scans the entries with fileIDs, and returns the state of each. It is also for an engine with Config.IsReadOnly.
-func (e *Engine) FindOverwrites(fileIDs []api.FileID) (map[api.FileID]status.OverwriteState, error) {
-	scan := e.local.UpdateLocalTree
-	if e.config.IsReadOnly {
-		e.restoration.ScheduleCheck(false)
-		scan = e.local.ScanChanges
-	}
-	for _, fileID := range fileIDs {
-		if node := e.trees.FindByFileID(fileID); node != nil && node.Synced != nil {
-			e.RequestScan(node.GetDisplayPath(), false)
-		}
-	}
-	if err := scan(); err != nil {
-		return nil, err
-	}
-	states := map[api.FileID]status.OverwriteState{}
-	for _, fileID := range fileIDs {
-		switch node := e.trees.FindByFileID(fileID); {
-		case node == nil || node.Synced == nil:
-			states[fileID] = status.NotReceived
-		case node.Local != nil && node.HasFlag(tree.Overwritten):
-			states[fileID] = status.Overwritten
-		case node.Local != nil && node.HasFlag(tree.AuthoredHere):
-			states[fileID] = status.Committed
-		default:
-			states[fileID] = status.NotOverwritten
-		}
-	}
-	return states, nil
 }
 
 // BuildReport returns the current status. Its cost is linear in the number of entries.
@@ -81,6 +49,7 @@ func (e *Engine) BuildReport() status.Report {
 	for _, node := range e.copies.ListLinkedNodes() {
 		report.AddConflict(node.GetDisplayPath(), e.copies.DescribeConflict(node))
 	}
+	e.storage.ReportOmittedStubs(&report)
 	e.marks.ReportMarks(&report)
 	e.permissions.ReportServerLocks(&report)
 	e.reportDeselectedEdits(&report)

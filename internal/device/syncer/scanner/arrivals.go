@@ -159,7 +159,6 @@ func (s *Scanner) attachNode(node *tree.Node, entry arrival, listArrivedDirector
 
 func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
 	s.carryExclusions(node, entry)
-	s.flagOverwrite(node, entry.info)
 	node.Fingerprint, node.Device = entry.info.Fingerprint(), entry.info.Device
 	node.SetFlag(tree.MountPoint, entry.parent.hasMountPoint(entry.info))
 	node.SetFlag(tree.Unrecorded, false)
@@ -211,16 +210,8 @@ func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 			node.SetFlag(tree.PresumedUnwritten, true) // That explains the new ctime.
 		}
 	}
-	s.flagOverwrite(node, entry.info)
 	node.Fingerprint = fingerprint
 	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation(), Content: content})
-}
-
-// flagOverwrite sets tree.Overwritten on node, which is about to get info, unless a move, a new mode or the engine explains its new fingerprint.
-func (s *Scanner) flagOverwrite(node *tree.Node, info localfs.Info) {
-	if node.Fingerprint != info.Fingerprint() && info.Placeholder == nil && !node.HasFlag(tree.PresumedUnwritten) {
-		node.SetFlag(tree.Overwritten, true)
-	}
 }
 
 // trackIdentity notes whether node, which is about to get info, keeps its inode.

@@ -13,14 +13,14 @@ import (
 // Departure describes a locally deleted entry, so that it can be recognized wherever it has moved.
 type Departure struct {
 	Identity, Device uint64
-	// FileID and Name are those on the server.
-	FileID api.FileID
-	Name   string
+	// FileID, Name and Path are those on the server. Path is relative to the synced directory.
+	FileID     api.FileID
+	Name, Path string
 	// Stamp is zero unless the entry is a file.
 	Stamp Stamp
-	// WasUnsent means that an application wrote the file, and that this engine committed no bytes for that.
-	WasUnsent bool
-	mountID   uint64
+	// IsUserData is false for a directory, and for a file that applications delete by themselves. The caller of DescribeDeparture sets it.
+	IsUserData bool
+	mountID    uint64
 	// isOnDemand means that the entry was in the backing directory of a drive.
 	isOnDemand bool
 	// linkCount is 0 if the entry left before the first scan.
@@ -45,15 +45,15 @@ func (s Stamp) ListRoundings() []Stamp {
 	return roundings
 }
 
-// getBucket differs by at most 1 between a stamp and its roundings.
-func (s Stamp) getBucket(offset int64) Stamp {
+// GetBucket differs by at most 1 between a stamp and its roundings.
+func (s Stamp) GetBucket(offset int64) Stamp {
 	return Stamp{s.Size, s.ModifiedTime/int64(maxTimeGranularity) + offset}
 }
 
 // DescribeDeparture takes a node that is deleted locally.
 func (s *Scanner) DescribeDeparture(node *tree.Node) Departure {
 	departure := s.describeIdentity(node.Fingerprint.Identity)
-	departure.FileID, departure.Name = node.FileID, node.Remote.Name
+	departure.FileID, departure.Name, departure.Path = node.FileID, node.Remote.Name, node.GetPath(tree.Remote)
 	volume := node.Remote.Parent
 	for volume.Local == nil && volume.Remote != nil {
 		volume = volume.Remote.Parent
@@ -63,7 +63,7 @@ func (s *Scanner) DescribeDeparture(node *tree.Node) Departure {
 	}
 	departure.mountID, departure.isOnDemand = s.verifiedMounts[volume].id, s.Stubs != nil
 	if node.Kind == localfs.KindFile {
-		departure.Stamp, departure.WasUnsent = Stamp{node.Synced.Size, node.Synced.ModifiedTime}, node.HasFlag(tree.Overwritten)
+		departure.Stamp = Stamp{node.Synced.Size, node.Synced.ModifiedTime}
 	}
 	return departure
 }
@@ -84,19 +84,8 @@ func (d Departure) IsMove(info localfs.Info, ancestorChangeTime int64) bool {
 	return info.HasWeakIdentity || ancestorChangeTime >= d.presenceTime
 }
 
-// WithPresenceTime returns d for an entry that had not yet left at presenceTime, in Unix nanoseconds.
-func (d Departure) WithPresenceTime(presenceTime int64) Departure {
-	d.presenceTime = max(d.presenceTime, presenceTime)
-	return d
-}
-
-// MayHaveOverwritten reports whether a move of d may have written info, an entry with its name in another copy of the namespace.
-func (d Departure) MayHaveOverwritten(info localfs.Info, ancestorChangeTime int64) bool {
-	if info.Identity == d.Identity {
-		return d.IsMove(info, ancestorChangeTime)
-	}
-	return info.Kind != localfs.KindDirectory && info.ChangeTime >= d.presenceTime
-}
+// WasPresentAfter reports whether the entry had not yet left at a time in Unix nanoseconds. What was last written then is not its destination.
+func (d Departure) WasPresentAfter(changeTime int64) bool { return d.presenceTime > changeTime }
 
 // DepartureIndex finds the departures that an entry on disk may continue.
 type DepartureIndex struct {
@@ -109,7 +98,7 @@ func NewDepartureIndex(departures []Departure) DepartureIndex {
 	index := DepartureIndex{map[uint64]Departure{}, map[Stamp][]Departure{}}
 	for _, departure := range departures {
 		if index.byIdentity[departure.Identity] = departure; departure.Stamp != (Stamp{}) {
-			bucket := departure.Stamp.getBucket(0)
+			bucket := departure.Stamp.GetBucket(0)
 			index.byBucket[bucket] = append(index.byBucket[bucket], departure)
 		}
 	}
@@ -125,7 +114,7 @@ func (x DepartureIndex) ListMatches(info localfs.Info, isOnDemand bool) iter.Seq
 		}
 		stamp := Stamp{info.Size, info.ModifiedTime}
 		for offset := int64(-1); offset <= 1 && info.Kind == localfs.KindFile; offset++ {
-			for _, departure := range x.byBucket[stamp.getBucket(offset)] {
+			for _, departure := range x.byBucket[stamp.GetBucket(offset)] {
 				mayBeMove := isOnDemand || departure.isOnDemand || info.HasWeakIdentity || info.Device != departure.Device || info.MountID != departure.mountID
 				if mayBeMove && slices.Contains(departure.Stamp.ListRoundings(), stamp) && !yield(departure) {
 					return

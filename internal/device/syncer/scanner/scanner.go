@@ -67,6 +67,8 @@ type Scanner struct {
 	hasScanned bool
 	// foreignStubs is the next result of TakeForeignStubs.
 	foreignStubs []*tree.Node
+	// departedStubs is the input of TakeDepartedStubs, by identity.
+	departedStubs map[uint64]*tree.Node
 	// problems holds the entries that scans omit, by parent and name.
 	problems map[*tree.Node]map[string]error
 	// omittedPaths caches the results of FindOmittedPath, by identity.
@@ -109,6 +111,7 @@ func New(filesystem localfs.Filesystem, trees *tree.Tree) *Scanner {
 	scanner.OnProgress, scanner.LinkedFiles = func(Result) {}, map[*tree.Node]struct{}{}
 	scanner.GetPresenceTime, scanner.linkCounts = func() int64 { return 0 }, map[uint64]uint32{}
 	scanner.Deselections, scanner.IsPendingRename = Deselections{}, func(localfs.Info) bool { return false }
+	scanner.departedStubs = map[uint64]*tree.Node{}
 	scanner.excludedDescendants, scanner.verifiedMounts = map[uint64][]string{}, map[*tree.Node]mount{}
 	scanner.unreadableNames, scanner.duplicateIDs = map[*tree.Node]string{}, map[*tree.Node]api.FileID{}
 	scanner.GetHistoryID, scanner.OnOmission = func() string { return "" }, func(*tree.Node) {}

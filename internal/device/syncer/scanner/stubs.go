@@ -2,8 +2,11 @@ package scanner
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -40,7 +43,9 @@ func (s *Scanner) flagUnrecordedAbsence(node *tree.Node) {
 			s.carriedEntries = append(s.carriedEntries, carriedEntry{node, ancestor, ancestor.Fingerprint})
 		}
 	}
-	node.SetFlag(tree.Unrecorded, !isRecorded)
+	if node.SetFlag(tree.Unrecorded, !isRecorded); isRecorded && node.HasFlag(tree.Placeholder) && s.GetRecordedChange(node)&stub.Removed == 0 {
+		s.departedStubs[node.Fingerprint.Identity] = node
+	}
 }
 
 // flagLostEntries ends a scan. The move of a directory explains no absence once that directory is found.
@@ -70,12 +75,49 @@ func (s *Scanner) trackStub(node *tree.Node, info localfs.Info) {
 	if isUnrecorded := needsRecord && !isUnchanged && !isAbsenceRecorded && s.GetRecordedChange(node) == 0; isUnrecorded || node.Local == nil {
 		node.SetFlag(tree.Unrecorded, isUnrecorded)
 	}
+	if wasStub && node.Fingerprint.Identity != info.Identity && s.isRecordedMove(node) {
+		s.departedStubs[node.Fingerprint.Identity] = node
+	}
 	if !s.hasScanned && !isStub && node.Synced == nil && info.Size == stub.Size {
 		s.foreignStubs = append(s.foreignStubs, node)
 	}
 	if node.SetPlaceholder(info.Placeholder); isStub != wasStub {
 		s.trees.MarkChanged(node)
 	}
+}
+
+// TakeDepartedStubs returns the identities of the stubs that applications have moved, and that their nodes have not followed.
+func (s *Scanner) TakeDepartedStubs() (identities []uint64) {
+	for identity, node := range s.departedStubs {
+		if node.Local == nil || node.Fingerprint.Identity != identity {
+			identities = append(identities, identity)
+		}
+	}
+	clear(s.departedStubs)
+	slices.Sort(identities)
+	return identities
+}
+
+// FindOmittedStubs returns the path of each stub with the record stub.Omitted in the entries that scans omit, by identity.
+func (s *Scanner) FindOmittedStubs() map[uint64]string {
+	paths := map[uint64]string{}
+	var visit func(entryPath string, info localfs.Info)
+	visit = func(entryPath string, info localfs.Info) {
+		if info.Placeholder != nil && s.Stubs.GetChange(info.Identity)&stub.Omitted != 0 {
+			paths[info.Identity] = entryPath
+		} else if info.Kind == localfs.KindDirectory && entryPath != names.StateDirectory {
+			entries, _ := s.filesystem.ReadDirectory(entryPath) // The drive keeps each directory readable. One that has just moved causes a scan.
+			for _, entry := range entries {
+				visit(entryPath+"/"+entry.Name, entry)
+			}
+		}
+	}
+	for _, entryPath := range slices.Sorted(maps.Keys(maps.Collect(s.listOmittedEntries()))) {
+		if info, err := s.filesystem.Stat(entryPath); err == nil && !s.IsSyncable(entryPath, info) {
+			visit(entryPath, info)
+		}
+	}
+	return paths
 }
 
 // TakeForeignStubs returns the unknown files of the first scan that may be stubs under another key, as after a restore of the directory.

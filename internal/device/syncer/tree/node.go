@@ -107,8 +107,7 @@ const (
 	Unrecorded
 	// Installing marks a directory that was listed on demand, until its children are on disk.
 	Installing
-	// Overwritten marks an entry that an application has created, replaced or written, even with the server's bytes, since this device last committed new bytes or installed a version.
-	Overwritten
+	_ // 7b4767fc sets this bit in stored nodes.
 )
 
 // Verification says whether the fingerprint of a local file vouches for its content ID.

@@ -172,7 +172,7 @@ func (t *Tree) SetEntries(node *Node, local, synced, remote *Entry) {
 // target at location. target must have the same kind and no local children.
 func (t *Tree) TransferLocal(source, target *Node, location Location) {
 	target.Fingerprint, source.Fingerprint = source.Fingerprint, localfs.Fingerprint{}
-	const localFlags = MountPoint | Placeholder | Unrecorded | Overwritten
+	const localFlags = MountPoint | Placeholder | Unrecorded
 	target.Flags = target.Flags&^localFlags | source.Flags&(localFlags|Pinned)
 	source.SetFlag(Unrecorded, false)
 	target.Verification, target.Device, target.StubKey = source.Verification, source.Device, source.StubKey

@@ -50,9 +50,6 @@ func (c *Queue) applyEffect(operation api.Operation, effect statedb.Effect, resu
 	}
 	node.SetFlag(tree.UnsentConflict, needsOwnLink)
 	node.SetFlag(tree.OverwrittenByMove, false)
-	if effect.Synced == nil || node.Synced == nil || !effect.Synced.HasSameData(node.Synced.Content) {
-		node.SetFlag(tree.Overwritten, false)
-	}
 	node.SetFlag(tree.AuthoredHere, operation.Op == api.OpPut || node.HasFlag(tree.AuthoredHere))
 	c.Jobs.ForgetNode(node)
 	c.Trees.SetSynced(node, effect.Synced)

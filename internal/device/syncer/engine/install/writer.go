@@ -146,7 +146,7 @@ func (w *Writer) setInstalledEntry(node *tree.Node, version *tree.Entry, fingerp
 		node.Verification = tree.Verified
 	}
 	node.Fingerprint, node.Device = fingerprint, version.Parent.Device
-	node.SetFlag(tree.MountPoint|tree.Overwritten|tree.OverwrittenByMove|tree.PresumedUnwritten, false)
+	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove|tree.PresumedUnwritten, false)
 	w.Trees.SetEntries(node, version, version, node.Remote)
 	if node.SetPlaceholder(w.readPlaceholder(node)); !node.IsDirectory() {
 		w.Predecessors.BindPathVersions(node)

@@ -23,6 +23,9 @@ type Config struct {
 	Trees    *tree.Tree
 	State    *statedb.State
 	Database *statedb.Database
+	// MovedVersions and HasFormerFile are those of engine.Config.
+	MovedVersions MovedVersions
+	HasFormerFile func(filePath string) bool
 }
 
 // Log records a version for the file, which an application may follow through a move, and
@@ -349,7 +352,7 @@ func (l *Log) DescribeSave(node *tree.Node) *transfer.Classification {
 		return node.HasFlag(tree.AuthoredHere) && (version.FileID == node.FileID || version.IsTakenHere)
 	}))
 	addComparisons(classification, record.Versions)
-	if len(classification.Predecessors) == 0 && !node.HasFlag(tree.AuthoredHere) && l.mayBeNewSymlinkTarget(node) {
+	if len(classification.Predecessors) == 0 && (!node.HasFlag(tree.AuthoredHere) && l.mayBeNewSymlinkTarget(node) || l.hasForeignPredecessor(node)) {
 		record.Versions, classification.Predecessors = []statedb.Predecessor{{}}, []statedb.Predecessor{{}}
 	}
 	if len(classification.Predecessors) > 0 {

@@ -18,8 +18,9 @@ import (
 // Registry holds the uncommitted entries and the deletions of each engine.
 // All methods accept a nil receiver.
 type Registry struct {
-	mutex   sync.Mutex
-	engines map[api.NamespaceID]*sibling
+	mutex     sync.Mutex
+	engines   map[api.NamespaceID]*sibling
+	stopCount int
 }
 
 type sibling struct {
@@ -30,6 +31,9 @@ type sibling struct {
 	// stamps are those of the uncommitted local files.
 	stamps      map[*tree.Node]scanner.Stamp
 	stampCounts map[scanner.Stamp]int
+	// changeTimes holds, by name, when each of those files was first found uncommitted. A save before or after a move changes its stamp.
+	changeTimes map[string]map[*tree.Node]int64
+	names       map[*tree.Node]string
 	deletions   map[*tree.Node]*siblingQuery
 }
 
@@ -64,7 +68,10 @@ func (s *Registry) AddEngine(namespace api.NamespaceID) {
 
 // RemoveEngine forgets a stopped engine.
 func (s *Registry) RemoveEngine(namespace api.NamespaceID) {
-	s.withSibling(namespace, func(*sibling) { delete(s.engines, namespace) })
+	s.withSibling(namespace, func(*sibling) {
+		delete(s.engines, namespace)
+		s.stopCount++
+	})
 }
 
 func (s *Registry) withSibling(namespace api.NamespaceID, action func(*sibling)) {
@@ -82,12 +89,34 @@ func (s *Registry) StartEngine(namespace api.NamespaceID) {
 	s.withSibling(namespace, func(own *sibling) {
 		*own = sibling{identities: map[*tree.Node][]uint64{}, identityCounts: map[uint64]int{}, deletions: map[*tree.Node]*siblingQuery{}}
 		own.stamps, own.stampCounts = map[*tree.Node]scanner.Stamp{}, map[scanner.Stamp]int{}
+		own.changeTimes, own.names = map[string]map[*tree.Node]int64{}, map[*tree.Node]string{}
 	})
 }
 
 // StopEngine records that the engine of namespace commits nothing more until it is created again.
 func (s *Registry) StopEngine(namespace api.NamespaceID) {
-	s.withSibling(namespace, func(own *sibling) { own.isStopped, own.deletions = true, nil })
+	s.withSibling(namespace, func(own *sibling) {
+		if !own.isStopped {
+			s.stopCount++
+		}
+		own.isStopped, own.deletions = true, nil
+	})
+}
+
+// IsRunning reports whether the engine of namespace answers queries. The directory of any other must be searched on disk.
+func (s *Registry) IsRunning(namespace api.NamespaceID) (isRunning bool) {
+	s.withSibling(namespace, func(own *sibling) { isRunning = !own.isStopped })
+	return isRunning
+}
+
+// CountStops returns how often a result of IsRunning has become false.
+func (s *Registry) CountStops() int {
+	if s == nil {
+		return 0
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stopCount
 }
 
 // ListQueries returns the unanswered queries that a scan at now covers.
@@ -135,6 +164,7 @@ func (s *Registry) AnswerQueries(namespace api.NamespaceID, queries []*siblingQu
 func (s *Registry) TrackNode(namespace api.NamespaceID, node *tree.Node, now func() time.Time, describeDeparture func(*tree.Node) scanner.Departure) {
 	s.withSibling(namespace, func(own *sibling) {
 		own.trackStamp(node)
+		own.trackName(node, now)
 		identity := node.Fingerprint.Identity
 		if !node.IsDeletedLocally() {
 			delete(own.deletions, node)
@@ -168,7 +198,29 @@ func (s *sibling) trackStamp(node *tree.Node) {
 	}
 }
 
+// trackName follows trackStamp.
+func (s *sibling) trackName(node *tree.Node, now func() time.Time) {
+	_, isUncommitted := s.stamps[node]
+	if name, isTracked := s.names[node]; isTracked && isUncommitted && name == node.Local.Name {
+		return
+	} else if delete(s.changeTimes[name], node); len(s.changeTimes[name]) == 0 {
+		delete(s.changeTimes, name)
+	}
+	if delete(s.names, node); isUncommitted {
+		name := node.Local.Name
+		if s.changeTimes[name] == nil {
+			s.changeTimes[name] = map[*tree.Node]int64{}
+		}
+		s.names[node], s.changeTimes[name][node] = name, now().UnixNano()
+	}
+}
+
 func (s *sibling) hasUncommittedEntry(departure scanner.Departure) bool {
+	for _, changeTime := range s.changeTimes[departure.Name] {
+		if !departure.WasPresentAfter(changeTime) {
+			return true
+		}
+	}
 	return s.identityCounts[departure.Identity] > 0 || len(s.stamps) > 0 && departure.Stamp != scanner.Stamp{} &&
 		slices.ContainsFunc(departure.Stamp.ListRoundings(), func(stamp scanner.Stamp) bool { return s.stampCounts[stamp] > 0 })
 }

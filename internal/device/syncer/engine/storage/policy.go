@@ -54,7 +54,7 @@ type Policy struct {
 	historyID         string
 	historyKey        uint32
 	evictions         evictionQueue
-	omitted           omittedHydration
+	omitted           omittedStubs
 	// unrecorded holds the nodes with tree.Unrecorded, each with its fingerprint at the last TakeReplacedStubs.
 	unrecorded map[*tree.Node]localfs.Fingerprint
 	// dropTime is the last DropRecords, and keptAliasCount the number of aliases after the last one that examined them.
@@ -66,7 +66,7 @@ type Policy struct {
 func NewPolicy(config Config) *Policy {
 	p := &Policy{
 		Config: config, changed: tree.Set{}, pinnedDirectories: tree.Set{}, unrecorded: map[*tree.Node]localfs.Fingerprint{}, evictions: newEvictionQueue(), dropTime: config.Now(),
-		historyID: config.State.HistoryID, historyKey: retention.GetHistoryKey(config.State.HistoryID),
+		omitted: omittedStubs{deletions: map[uint64]*tree.Node{}}, historyID: config.State.HistoryID, historyKey: retention.GetHistoryKey(config.State.HistoryID),
 	}
 	_, isRootPinned := p.State.Pins.FindRecord(p.Trees.Root().FileID)
 	p.Trees.Root().SetFlag(tree.Pinned, isRootPinned)

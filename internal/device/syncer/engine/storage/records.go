@@ -22,7 +22,9 @@ func (p *Policy) BeginScan() (finish func(isComplete bool) error) {
 	}
 	counts := p.Stubs.CountRecords()
 	return func(isComplete bool) error {
-		p.returnLostEntries()
+		if p.returnLostEntries(); isComplete {
+			p.findOmittedStubs(counts.EndSeq)
+		}
 		examinesAliases := counts.AliasCount >= max(minExaminedAliasCount, 2*p.keptAliasCount)
 		if !isComplete || p.Store.IsReadOnly || counts.ChangeCount == 0 && !examinesAliases || p.Now().Sub(p.dropTime).Abs() < dropInterval {
 			return nil

@@ -159,7 +159,7 @@ func (u *Uploader) DeleteNode(ctx context.Context, node *tree.Node) error {
 	if err := u.Destinations.CheckDeletable(node); err != nil {
 		return err
 	}
-	if err := u.Storage.CheckDeletable(ctx, node); err != nil {
+	if err := u.Storage.CheckDeletable(node); err != nil {
 		return err
 	}
 	if err := u.Volumes.VerifyAbsence(node.Remote.Location); err != nil {

@@ -68,7 +68,7 @@ type Config struct {
 		VerifyAbsence(location tree.Location) error
 	}
 	Storage interface {
-		CheckDeletable(ctx context.Context, root *tree.Node) error
+		CheckDeletable(root *tree.Node) error
 	}
 	Destinations interface {
 		CheckDeletable(root *tree.Node) error

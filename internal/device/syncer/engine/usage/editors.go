@@ -4,6 +4,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
@@ -13,6 +14,9 @@ import (
 
 // A conflict, a name collision or a restored deletion puts another revision at a path that an application has open.
 // Each save of that path is then stale until the application closes it, whatever was read or resolved meanwhile.
+
+// maxLockGap is how long a lock file may be absent within one session. LibreOffice deletes it and creates it again at the start of each save.
+const maxLockGap = time.Second
 
 // RecordStaleLock runs whenever the engine has put an entry at location.
 // A sibling explains the lock file only if no document has been at location while that file existed.
@@ -99,6 +103,30 @@ func (u *Monitor) isRecordedLockHeld(location tree.Location) bool {
 	return isLocked && lock.Identity == identity
 }
 
+// followRecordedLock is isRecordedLockHeld for an application that may replace its lock file. It records the identity of the new one.
+func (u *Monitor) followRecordedLock(location tree.Location) (isHeld bool) {
+	documentPath := location.GetPath(tree.Local)
+	editor := u.State.StaleEditors[documentPath]
+	if editor.LockIdentity == 0 {
+		return false
+	}
+	lock, isLocked := u.findLockFile(location)
+	absenceTime, wasAbsent := u.lockAbsenceTimes[editor.LockIdentity]
+	switch {
+	case !isLocked && !wasAbsent:
+		u.lockAbsenceTimes[editor.LockIdentity] = u.Now()
+		return true
+	case !isLocked:
+		return u.Now().Sub(absenceTime) < maxLockGap
+	case wasAbsent && lock.Identity != editor.LockIdentity && time.Unix(0, lock.ChangeTime).Sub(absenceTime) >= maxLockGap:
+		return false
+	}
+	delete(u.lockAbsenceTimes, editor.LockIdentity)
+	editor.LockIdentity = lock.Identity
+	u.State.StaleEditors[documentPath] = editor
+	return true
+}
+
 // ForgetClosedEditors follows each scan. It keeps an editor that may have saved just before it closed, until that save is a conflict copy.
 func (u *Monitor) ForgetClosedEditors() {
 	u.followMovedEditors()
@@ -107,7 +135,8 @@ func (u *Monitor) ForgetClosedEditors() {
 		if copyPath != "" && u.Filesystem.IsOpen(copyPath, localfs.OpenForReading) {
 			continue
 		}
-		if location, isFound := u.Trees.FindLocalLocation(documentPath); !isFound || !u.isRecordedLockHeld(location) && !u.mayHaveSave(location) {
+		if location, isFound := u.Trees.FindLocalLocation(documentPath); !isFound || !u.followRecordedLock(location) && !u.mayHaveSave(location) {
+			delete(u.lockAbsenceTimes, u.State.StaleEditors[documentPath].LockIdentity)
 			delete(u.State.StaleEditors, documentPath)
 		}
 	}

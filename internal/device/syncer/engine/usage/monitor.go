@@ -51,13 +51,15 @@ type Monitor struct {
 	// descriptorChecks caches the search for a read-write descriptor, which is slow.
 	descriptorChecks map[*tree.Node]descriptorCheck
 	lastUses         map[*tree.Node]usage // See CheckUnused.
+	// lockAbsenceTimes holds when the lock file of a stale editor was first found absent, by its identity.
+	lockAbsenceTimes map[uint64]time.Time
 	// linkPollTime and contentCheckTime are when PollLinkedFiles and CheckVolumeContents next do their work.
 	linkPollTime, contentCheckTime time.Time
 }
 
 // NewMonitor returns a Monitor that tracks no node yet.
 func NewMonitor(config Config) *Monitor {
-	return &Monitor{Config: config, descriptorChecks: map[*tree.Node]descriptorCheck{}, lastUses: map[*tree.Node]usage{}}
+	return &Monitor{Config: config, descriptorChecks: map[*tree.Node]descriptorCheck{}, lastUses: map[*tree.Node]usage{}, lockAbsenceTimes: map[uint64]time.Time{}}
 }
 
 // CheckUnused returns staging.ErrInUse while an application uses root or a file beneath it, and for
