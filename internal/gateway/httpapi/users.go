@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -150,6 +151,7 @@ func (h accountEndpoints) listDevices(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
+	devices = slices.DeleteFunc(devices, h.accounts.IsEndedSession)
 	lastUses, err := h.accounts.ReadLastUses(ctx, devices)
 	list := api.DeviceList{Devices: []api.Device{}}
 	for _, device := range devices {

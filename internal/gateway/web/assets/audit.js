@@ -13,10 +13,25 @@ const MAX_DETAIL_LENGTH = 300;
 
 const readPage = (after, limit) => sendRequest('GET', formatURL('/v1/audit', {after, limit}));
 
-/** Returns the newest count events that contain text, and how many events it has examined. */
+/** Returns the IDs of the namespaces whose names contain word. Events name a namespace only by its ID. */
+async function findNamespaceIDs(word) {
+  const ids = [];
+  let page;
+  do {
+    page = await sendRequest('GET', formatURL('/v1/cluster/namespaces', {query: word, limit: 1000, page_token: page?.next_page_token}))
+      .catch((error) => ['upgrade_pending', 'invalid_request'].includes(error.code) ? {namespaces: []} : Promise.reject(error));
+    ids.push(...page.namespaces.map(({id}) => id));
+  } while (page.next_page_token);
+  return new Set(ids);
+}
+
+/** Returns the newest count events that contain every word of text, and how many events it has examined. */
 async function listNewestEvents(count, text) {
   const {last_seq: lastSeq = 0} = await readPage(0, 1);
-  const isMatch = (event) => [event.user, event.action, event.target, event.detail].some((field) => field.toLowerCase().includes(text));
+  const words = text.split(/\s+/).filter(Boolean);
+  const idsOfWords = await Promise.all(words.map(findNamespaceIDs));
+  const isMatch = (event) => words.every((word, index) =>
+    idsOfWords[index].has(event.target.split(':')[0]) || [event.user, event.action, event.target, event.detail].some((field) => field.toLowerCase().includes(word)));
   const items = [];
   let endSeq = lastSeq;
   while (endSeq > 0 && items.length < count && lastSeq - endSeq < count * EXAMINED_EVENTS_PER_ROW) {
@@ -35,6 +50,7 @@ function createTargetLink(target) {
 
 export function createAuditView() {
   const filter = createListFilter('Search the events', () => table.refresh());
+  const scopeHint = createHint('Saves, moves and deletions of files are not in this log. They are in the history and the Deleted tab of their namespace.');
   const extentHint = createHint('');
   const table = createTable({
     headings: ['Action', 'Time', 'User', 'Target', 'Detail'],
@@ -51,5 +67,5 @@ export function createAuditView() {
       detail.length > MAX_DETAIL_LENGTH ? `${detail.slice(0, MAX_DETAIL_LENGTH)}…` : detail,
     ],
   });
-  return {content: [createToolbar(createHeading('Audit log'), createButton('Refresh', table.refresh)), filter.element, table.element, extentHint], refresh: table.refresh};
+  return {content: [createToolbar(createHeading('Audit log'), createButton('Refresh', table.refresh)), scopeHint, filter.element, table.element, extentHint], refresh: table.refresh};
 }

@@ -54,6 +54,13 @@ function createDomainCards(nodes) {
     createElement('section.card.stack', {}, createElement('h3', {}, domain || 'No domain'), nodes.filter((node) => node.domain === domain).map(createNodeRow)));
 }
 
+/** The server's health covers the stored data. A gateway holds none, but its devices may be unable to save. */
+function createHealthBadge({healthy, is_stale, nodes}) {
+  if (!healthy) return createBadge(is_stale ? 'Last known state' : 'Not healthy', 'error');
+  const downGateways = nodes.filter(({role, state}) => role === 'gateway' && state !== 'up');
+  return downGateways.length > 0 ? createBadge(`Gateways down: ${downGateways.length}`, 'warning') : createBadge('Healthy');
+}
+
 export function createClusterView(_, signal) {
   const health = createElement('span');
   const report = createElement('div.stack');
@@ -63,7 +70,7 @@ export function createClusterView(_, signal) {
     async refresh() {
       const requestTime = Date.now();
       const cluster = await sendRequest('GET', '/v1/cluster');
-      health.replaceChildren(cluster.healthy ? createBadge('Healthy') : createBadge(cluster.is_stale ? 'Last known state' : 'Not healthy', 'error'));
+      health.replaceChildren(createHealthBadge(cluster));
       clearTimeout(expiryTimer);
       const markOutOfDate = () => health.replaceChildren(createBadge(`Out of date since ${formatTime(requestTime)}`, 'error'));
       expiryTimer = setTimeout(markOutOfDate, requestTime + MAX_REPORT_AGE_MS - Date.now());

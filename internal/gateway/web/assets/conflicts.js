@@ -61,7 +61,7 @@ const readRevisions = async (namespace, files) => Object.fromEntries(await Promi
  * @param {Namespace} namespace
  * @param {string} title
  * @param {ListedFile} file
- * @param {Element} keepButton
+ * @param {Element | false} keepButton
  * @param {Promise<Record<number, ListedFile>>} revisions
  */
 function createVersion(namespace, title, file, keepButton, revisions) {
@@ -83,7 +83,7 @@ function createVersion(namespace, title, file, keepButton, revisions) {
 
 /**
  * @param {FileInfo} deletion
- * @param {Element} keepButton
+ * @param {Element | false} keepButton
  */
 const createDeletion = (deletion, keepButton) => createElement('div.stack', {},
   createElement('h3', {}, 'Original'),
@@ -95,8 +95,9 @@ const createDeletion = (deletion, keepButton) => createElement('div.stack', {},
  * @param {Namespace} namespace
  * @param {ListedFile} original
  * @param {ListedFile} copy
+ * @param {boolean} canEdit
  */
-function createConflictCard(namespace, original, copy) {
+function createConflictCard(namespace, original, copy, canEdit) {
   const hasOriginal = original.file_id !== copy.file_id && !['delete', 'purge'].includes(original.op ?? '');
   const revisions = readRevisions(namespace, hasOriginal ? [original, copy] : [copy]);
 
@@ -127,12 +128,13 @@ function createConflictCard(namespace, original, copy) {
     const move = createOperation('move', copy, {destination_parent_id: parent.file_id, destination});
     return resolveConflict([createOperation('resolve', copy), move, ...await planCompanions(namespace, copy, {path})]);
   }
+  const createChoice = (/** @type {string} */ label, /** @type {() => unknown} */ resolve) => canEdit && createButton(label, resolve);
   const hasTwoNames = hasOriginal || getBaseName(original.path) !== getBaseName(copy.path);
   return createElement('section.card.stack', {'aria-label': copy.path},
-    createToolbar(createElement('h2', {}, original.path || copy.path), hasTwoNames && createButton('Keep both', keepBoth)),
+    createToolbar(createElement('h2', {}, original.path || copy.path), hasTwoNames && createChoice('Keep both', keepBoth)),
     createElement('div.versions', {},
-      hasOriginal ? createVersion(namespace, 'Original', original, createButton('Keep original', discardCopy), revisions) : createDeletion(original, createButton('Keep deleted', discardCopy)),
-      createVersion(namespace, 'Conflict copy', copy, createButton('Keep copy', hasOriginal ? discardOriginal : takeOriginalName), revisions)));
+      hasOriginal ? createVersion(namespace, 'Original', original, createChoice('Keep original', discardCopy), revisions) : createDeletion(original, createChoice('Keep deleted', discardCopy)),
+      createVersion(namespace, 'Conflict copy', copy, createChoice('Keep copy', hasOriginal ? discardOriginal : takeOriginalName), revisions)));
 }
 
 /** @param {{namespace: Namespace, canEdit: boolean}} context */
@@ -145,7 +147,7 @@ export function createConflictsView({namespace, canEdit}) {
   const moreHint = createElement('p.card', {hidden: true}, 'More conflicts exist. They appear as you resolve these, and "tessera conflicts" lists all.');
   const addSeq = (/** @type {FileInfo} */ file) => ({...file, seq: Math.max(listedSeq, file.revision)});
   const renderCards = createListRenderer(list,
-    (/** @type {{original: FileInfo, copy: FileInfo}} */ {original, copy}) => createConflictCard(namespace, addSeq(original), addSeq(copy)));
+    (/** @type {{original: FileInfo, copy: FileInfo}} */ {original, copy}) => createConflictCard(namespace, addSeq(original), addSeq(copy), canEdit));
   async function refresh() {
     // The seq is read first, so that it covers no change that the list lacks.
     const seq = await readSeq(namespace);

@@ -1,7 +1,7 @@
 import {recordShift} from './clicks.js';
 import {createButton, createElement, createField, createHint, createRow, createToolbar, showNotification} from './dom.js';
 
-/** Opens a modal dialog, which Escape closes. */
+/** Opens a modal dialog, which Escape closes. So does a change of the route, unless variant is 'persistent'. */
 export function openDialog(title, content, variant = '') {
   const dialog = createElement(`dialog.${variant}`, {'aria-label': title, onclose: () => dialog.remove()},
     createElement('div.stack', {}, createToolbar(createElement('h2', {}, title), createButton('Close', () => dialog.close())), content));
@@ -44,7 +44,7 @@ let lastAnswerTime = -Infinity;
 export function promptChoice(title, content, labels) {
   return new Promise((resolve) => {
     const buttons = labels.map((label, index) => createButton(label, () => dialog.close(label), index ? '' : 'primary'));
-    const dialog = openDialog(title, [content, createRow(buttons)]);
+    const dialog = openDialog(title, [content, createRow(buttons)], 'persistent');
     recordShift(dialog, lastAnswerTime); // It takes the position of the previous prompt.
     dialog.addEventListener('close', () => {
       lastAnswerTime = performance.now();

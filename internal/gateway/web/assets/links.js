@@ -13,6 +13,13 @@ const DAY_SECONDS = 24 * 3600;
 const LIFETIMES = [[3600, '1 hour'], [DAY_SECONDS, '1 day'], ...[7, 30, 90].map((dayCount) => [dayCount * DAY_SECONDS, `${dayCount} days`])];
 const UPLOAD_LIMITS = [1e9, 10e9, 100e9, 1e12, 10e12].map((byteCount) => [byteCount, formatSize(byteCount)]);
 const ACCESS_KINDS = [['read', 'View and download'], ['upload', 'Only upload files']];
+const MAX_LABEL_BYTES = 100;
+
+/** The attribute maxlength counts characters, and the server's limit counts bytes of UTF-8. */
+function checkLabelLength({target}) {
+  const {read} = new TextEncoder().encodeInto(target.value, new Uint8Array(MAX_LABEL_BYTES));
+  target.setCustomValidity(read < target.value.length ? `Only the first ${read} characters of this label fit. Shorten it.` : '');
+}
 
 export function openShareForm(namespace, {file_id, path, kind}) {
   const limitField = createElement('label', {hidden: true}, 'Total size of the uploads', createSelect({name: 'limit'}, UPLOAD_LIMITS, 100e9));
@@ -20,7 +27,7 @@ export function openShareForm(namespace, {file_id, path, kind}) {
   const fields = [
     kind === 'directory' && [createElement('label', {}, 'People with the link can', createSelect({name: 'access', onchange: selectAccess}, ACCESS_KINDS, 'read')), limitField],
     createElement('label', {}, 'Expires after', createSelect({name: 'lifetime'}, LIFETIMES, 7 * DAY_SECONDS)),
-    createField('Label (optional; they see it too)', 'label', {required: false, maxlength: 100, autocapitalize: 'sentences'}),
+    createField('Label (optional; they see it too)', 'label', {required: false, maxlength: MAX_LABEL_BYTES, oninput: checkLabelLength, autocapitalize: 'sentences'}),
     createField('Password (optional; at least 8 characters)', 'password', {required: false, minlength: 8, spellcheck: 'false'}),
   ];
   openForm(`Share ${getBaseName(path)}`, fields, 'Create link', async ({access, limit, lifetime, label, password}) => {

@@ -101,7 +101,7 @@ async function renderRoute() {
   const page = await createPage(signal).catch((error) => error.status === 401 ? createSignInPage() : Promise.reject(error)).catch(createErrorPage);
   if (signal.aborted) return;
   clearNotification();
-  for (const dialog of document.querySelectorAll('dialog')) dialog.close();
+  for (const dialog of document.querySelectorAll('dialog:not(.persistent)')) dialog.close();
   document.getElementById('application').replaceChildren(page);
   const heading = page.querySelector('h1');
   document.title = `${heading.textContent} · Tessera Drive`;

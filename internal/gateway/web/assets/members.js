@@ -1,7 +1,7 @@
 // The members of a namespace. A user has the field user, and a group the fields id and name.
 
 import {formatNamespaceURL, formatURL, readNamespace, sendRequest, session} from './api.js';
-import {openConfirmation, openForm} from './dialogs.js';
+import {openConfirmation, openDialog, openForm} from './dialogs.js';
 import {createBadge, createButton, createElement, createField, createHint, createRow, createSelect, createToolbar} from './dom.js';
 import {formatTime} from './format.js';
 import {createGroupField, createGroupLink, findGroup} from './groups.js';
@@ -12,12 +12,25 @@ const SECONDS_PER_DAY = 86_400;
 const LIFETIME_DAYS = [1, 7, 30, 90, 365];
 
 const getName = (member) => member.user ?? member.name;
+const describeRole = (member) => LABEL_BY_ROLE[member.role] + (member.expires_at ? ` until ${formatTime(member.expires_at)}` : '');
 export const getMemberPath = (member) => member.user ? `members/${member.user}` : `groups/${member.id}`;
 
 /** Returns those of groups, which are members of a namespace, that user belongs to. */
 export async function selectUserGroups(user, groups) {
   const userGroups = groups.length ? (await sendRequest('GET', formatURL('/v1/groups', {member: user, limit: 1000}))).groups : [];
   return groups.filter(({id}) => userGroups.some((group) => group.id === id));
+}
+
+/** Tells the owner about the groups that give member, a user, a higher role or a later end than their own membership does. */
+function warnOfGroupAccess(member, userGroups) {
+  const getRank = ({role}) => Object.keys(LABEL_BY_ROLE).indexOf(role);
+  const getEnd = ({expires_at}) => expires_at ? Date.parse(expires_at) : Infinity;
+  const groups = userGroups.filter((group) => getRank(group) > getRank(member) || getEnd(group) > getEnd(member));
+  if (groups.length === 0) return;
+  openDialog(`${member.user} has more access through a group`, [
+    createElement('p', {}, `Their own membership is now ${describeRole(member)}, but the higher role and the later end apply.`),
+    groups.map((group) => createHint(`${group.name}: ${describeRole(group)}`)),
+  ], 'persistent');
 }
 
 /** The empty value keeps the expiry of member. */
@@ -33,8 +46,11 @@ export function createMembersView({namespace}) {
     const {members, groups = []} = await readNamespace(namespace, 'members');
     return [...groups, ...members];
   }
+  const listUserGroups = async (user) => selectUserGroups(user, (await readNamespace(namespace, 'members')).groups ?? []);
   async function updateMember(method, member, body) {
-    await sendRequest(method, formatNamespaceURL(namespace, getMemberPath(member)), body);
+    const userGroups = member.user && method === 'PUT' ? await listUserGroups(member.user) : [];
+    const updated = await sendRequest(method, formatNamespaceURL(namespace, getMemberPath(member)), body);
+    warnOfGroupAccess(updated, userGroups);
     if (!member.user || member.user === session.identity.user) dispatchEvent(new Event('route-invalidated')); // The user's own role may have changed.
     else await table.refresh();
   }
@@ -54,13 +70,12 @@ export function createMembersView({namespace}) {
     [nameField, createElement('label', {}, 'Role', createSelect({name: 'role'}, Object.entries(LABEL_BY_ROLE), member.role)), createExpiryField(member)], 'Save', submit);
   const openChangeForm = (shown) => openMemberForm('Change role', createField(shown.user ? 'User name' : 'Group name', 'user', {value: getName(shown), readonly: true}), shown,
     (values) => setRole(shown, values, shown.role, () => `The membership of ${getName(shown)} has changed since it was shown.`));
-  const openUserForm = () => openMemberForm('Add member', createField('User name', 'user'), {role: 'editor'}, (values) => addMember({user: values.user}, values));
-  const openGroupForm = () => openMemberForm('Add group', createGroupField(), {role: 'editor'}, async (values) => addMember(await findGroup(values.group), values));
+  const openUserForm = () => openMemberForm('Add member', createField('User name', 'user'), {role: 'editor'}, (values) => addMember({user: values.user.trim()}, values));
+  const openGroupForm = () => openMemberForm('Add group', createGroupField(), {role: 'editor'}, async (values) => addMember(await findGroup(values.group.trim()), values));
 
   async function describeRemoval({user}) {
     if (!user) return 'Its members lose the access that it gives, and the share links that depend on that stop working. Files that they have synced stay on their devices.';
-    const {groups = []} = await readNamespace(namespace, 'members');
-    const names = (await selectUserGroups(user, groups)).map(getName);
+    const names = (await listUserGroups(user)).map(getName);
     return names.length
       ? `Their own membership ends, but they keep access through these groups: ${names.join(', ')}.`
       : 'They lose access, and their share links stop working. Files that they have synced stay on their devices.';
@@ -72,7 +87,7 @@ export function createMembersView({namespace}) {
     getID: getMemberPath,
     renderCells: (member) => [
       member.user ?? createRow(createGroupLink(member), createBadge('Group')),
-      LABEL_BY_ROLE[member.role] + (member.expires_at ? ` until ${formatTime(member.expires_at)}` : ''),
+      describeRole(member),
       isOwner && createRow(createButton('Change role', () => openChangeForm(member)), createButton('Remove', () => confirmRemoval(member), 'danger')),
     ],
   });

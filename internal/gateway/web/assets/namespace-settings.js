@@ -47,9 +47,10 @@ function createActions(summary, isOwner, onPurged) {
   const openTransferForm = () => openForm(`Hand over ${summary.name}`, [
     createField('New owner', 'user'), createHint('The present owners, also groups, become editors.'),
   ], 'Hand over', ({user}) => transferNamespace(summary, user.trim()).then(reloadRoute));
+  const quotaUnit = Object.keys(BYTES_BY_UNIT).findLast((unit) => BYTES_BY_UNIT[unit] <= (summary.quota_bytes || BYTES_BY_UNIT.GB)) ?? 'MB';
   const openQuotaForm = () => openForm(`Quota of ${summary.name}`, [
-    createField('Size', 'size', {type: 'number', min: 0.001, max: 1e6, step: 'any', required: false, value: summary.quota_bytes / BYTES_BY_UNIT.GB || ''}),
-    createElement('label', {}, 'Unit', createSelect({name: 'unit'}, Object.keys(BYTES_BY_UNIT).map((unit) => [unit, unit]), 'GB')),
+    createField('Size', 'size', {type: 'number', min: 1e-6, max: 1e6, step: 'any', required: false, value: summary.quota_bytes / BYTES_BY_UNIT[quotaUnit] || ''}),
+    createElement('label', {}, 'Unit', createSelect({name: 'unit'}, Object.keys(BYTES_BY_UNIT).map((unit) => [unit, unit]), quotaUnit)),
     createHint('It limits the total, history included. Leave the size empty for no quota.'),
   ], 'Save', ({size, unit}) => update({quota_bytes: Math.round(size * BYTES_BY_UNIT[unit])}));
   return [
@@ -64,7 +65,7 @@ function createActions(summary, isOwner, onPurged) {
 
 /** A measurement reads every revision, so it runs once and does not delay the page. */
 export function createSettingsView({namespace}) {
-  const metrics = createElement('div.grid', {}, createHint('Measuring the usage…'));
+  const metrics = createElement('div.grid', {}, createElement('p.muted.loading', {}, 'Measuring the usage…'));
   const actions = createRow();
   const measureUsage = () => readNamespace(namespace, 'usage')
     .then((usage) => metrics.replaceChildren(...createUsageMetrics(usage)), showError);

@@ -180,6 +180,23 @@ async function hasUnseenCompanion({identity: {user}, namespace}, primary, compan
 }
 
 /**
+ * Records the names of uploads, and reports whether another file of their selection has one that the server treats as equal.
+ * Every upload calls it before its commit, so it finds each file that the selection may have saved.
+ * @param {Upload[]} uploads
+ */
+async function recordNames(uploads) {
+  const [{selection, resolveDirectory}] = uploads;
+  const directoryID = await resolveDirectory();
+  const uploadsByName = selection.uploadsByName ??= new Map();
+  const namesakeSets = uploads.map((upload) => {
+    const key = `${directoryID}/${upload.content.name.normalize('NFD').toLowerCase().toUpperCase().normalize('NFD')}`;
+    uploadsByName.set(key, (uploadsByName.get(key) ?? new Set()).add(upload));
+    return uploadsByName.get(key);
+  });
+  return namesakeSets.some((namesakes) => namesakes.size > 1);
+}
+
+/**
  * Returns 'Replace' only if that is the choice for each of originals.
  * @param {Upload} upload
  * @param {FileInfo[]} originals
@@ -231,7 +248,8 @@ async function attemptSave(uploads, chooseReplacement, isFirstAttempt) {
     return 'identical';
   }
   await checkSeparateLog(primary);
-  const choice = await chooseForGroup(primary, existing, (file, original) => chooseReplacement(file, uploads[originals.indexOf(original)]));
+  const choice = await recordNames(uploads) && existing.length > 0 ? 'Keep both'
+    : await chooseForGroup(primary, existing, (file, original) => chooseReplacement(file, uploads[originals.indexOf(original)]));
   if (choice === 'Skip') return 'skipped';
   const parent_id = await primary.resolveDirectory();
   const puts = originals.map((original, index) =>

@@ -15,7 +15,7 @@ export function createTable({headings, emptyText, load, getID, renderCells}) {
   const table = createElement('table', {hidden: true},
     createElement('thead', {}, createElement('tr', {}, headings.map((heading) => createElement('th', {scope: 'col', 'aria-label': heading || 'Actions'}, heading)))),
     body);
-  const placeholder = createElement('p', {}, 'Loading…');
+  const placeholder = createElement('p.loading', {}, 'Loading…');
   const renderRows = createListRenderer(body, (item) => createElement('tr', {}, renderCells(item).map((cell, index) => createElement('td', {'data-heading': index > 0 && headings[index] || false}, cell))), getID);
   const moreButton = createButton('Show more', () => {
     rowLimit += Math.max(PAGE_LENGTH, Math.floor(rowLimit / 2));
@@ -32,6 +32,7 @@ export function createTable({headings, emptyText, load, getID, renderCells}) {
     table.hidden = !items?.length;
     placeholder.hidden = !table.hidden;
     placeholder.textContent = emptyText;
+    placeholder.classList.remove('loading');
     moreButton.hidden = !hasMore;
   }
   return {element: createElement('div.card.table', {}, table, placeholder, moreButton), refresh};

@@ -63,7 +63,7 @@
  * @property {File} content
  * @property {AbortSignal} signal
  * @property {(byteCount: number) => void} onProgress
- * @property {{wasLastNameFree?: boolean}} selection It is shared by the uploads of one drop or pick.
+ * @property {{wasLastNameFree?: boolean, uploadsByName?: Map<string, any>}} selection It is shared by the uploads of one drop or pick.
  * @property {Content} [preparedContent]
  * @property {Transfer} [transfer]
  * @property {SaveRequest} [unansweredRequest] It may have been applied, so a retry repeats it under its key.

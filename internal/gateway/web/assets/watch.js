@@ -68,10 +68,11 @@ export async function pollWhileVisible(signal, intervalMs, poll) {
   }
 }
 
-/** Resolves to the current state of namespace, or to null if that is unknown. It reloads the route if the role or history has changed. */
+/** Resolves to the current state of namespace, or to null if that is unknown. It reloads the route if the role, history or archived state has changed. */
 async function verifyNamespace(namespace, signal) {
   const current = await sendRequest('GET', `/v1/namespaces/${namespace.id}`).catch((error) => error.status === 404 ? {} : null);
-  if (!signal.aborted && current && (current.role !== namespace.role || current.history_id !== namespace.history_id)) dispatchEvent(new Event('route-invalidated'));
+  const hasChanged = current && ['role', 'history_id', 'archived'].some((field) => current[field] !== namespace[field]);
+  if (!signal.aborted && hasChanged) dispatchEvent(new Event('route-invalidated'));
   return current;
 }
 
