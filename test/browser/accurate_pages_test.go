@@ -55,6 +55,9 @@ func (f fixture) testMergedUndeletion(t *testing.T) {
 	p.writeRemoteFile("client/job/audio/new.txt", 0, "new")
 	p.openTab("deleted")
 	p.activateControl("Restore client/job")
+	p.waitForText("Another entry is now called client/job")
+	result := f.RunCLI(f.bob.Token, "restore", "Merges:client/job")
+	require.Zero(t, result.ExitCode, result.Stderr)
 	p.waitForText("No deleted files")
 	require.Equal(t, "mix", p.readRemoteFile("client/job/audio/mix.txt"))
 
