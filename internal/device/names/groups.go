@@ -31,11 +31,22 @@ func getPackageExtension(name string) string {
 func findRepositoryPath(entryPath string) string {
 	for hasRemainder := strings.Contains(entryPath, ".git"); hasRemainder; {
 		var name string
-		if name, entryPath, hasRemainder = strings.Cut(entryPath, "/"); getPackageExtension(name) == ".git" {
+		if name, entryPath, hasRemainder = strings.Cut(entryPath, "/"); getPackageExtension(name) == ".git" && !isInWorktree(name, entryPath) {
 			return entryPath
 		}
 	}
 	return ""
+}
+
+// gitSubdirectories has the directories that git and its common extensions keep in a repository; see gitrepository-layout(5).
+var gitSubdirectories = []string{
+	"branches", "common", "hooks", "info", "lfs", "logs", "modules", "objects", "rebase-apply", "rebase-merge", "refs", "reftable", "remotes", "rr-cache", "sequencer", "worktrees",
+}
+
+// isInWorktree reports whether innerPath is in a working tree that a user has put into the bare repository NAME.git.
+func isInWorktree(repositoryName, innerPath string) bool {
+	topName, _, isNested := strings.Cut(innerPath, "/")
+	return isNested && !strings.HasPrefix(strings.ToLower(repositoryName), ".git") && !slices.Contains(gitSubdirectories, topName)
 }
 
 // IsRepositoryLock reports whether entryPath exists only while a git command runs on this device.

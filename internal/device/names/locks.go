@@ -14,7 +14,7 @@ const affinityLockSuffix = "~lock~"
 
 // ListLockNames returns the names of the sibling files by which applications mark the document name as open.
 func ListLockNames(name string) []string {
-	lockNames := []string{"~$" + name, ".~lock." + name + "#", "." + name + ".swp", ".#" + name, name + affinityLockSuffix}
+	lockNames := []string{"~$" + name, ".~lock." + name + "#", "." + strings.TrimPrefix(name, ".") + ".swp", ".#" + name, name + affinityLockSuffix}
 	// Word replaces up to two leading characters of a long name.
 	remainder := name
 	for range 2 {
