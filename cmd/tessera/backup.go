@@ -135,7 +135,8 @@ The token must be a backup device's. An administrator gets one from "tessera dev
 			}
 			job := &repository.Backup{Source: sdk, Store: store, Password: password, ParallelCount: options.parallelCount, Retention: retention}
 			if !isBucket {
-				if job.CreationError, err = checkBackupVolume(arguments[0]); err != nil {
+				job.CheckLocation = func(isEmpty bool) error { return checkBackupVolume(arguments[0], isEmpty) }
+				if err := job.CheckLocation(false); err != nil { // The volume may be unmounted while the run waits for the cluster.
 					return fmt.Errorf("backup to %s: %w", arguments[0], err)
 				}
 			}

@@ -92,7 +92,7 @@ func (o *repositoryRestoreOptions) planLocalRestore(command *cobra.Command, opti
 		PointID: job.Point.ID, ClusterID: job.Point.ClusterID,
 		Run: func(ctx context.Context, spec metadata.BootstrapSpec, newPool func() *rpc.Pool) error {
 			defer job.Close()
-			result, err := runRestoreJob(ctx, job, restore.Target{Spec: spec, NewPool: newPool, HasNewAuthority: true})
+			result, err := runRestoreJob(ctx, job, restore.Target{Spec: spec, NewPool: newPool, FormerNodes: metadata.FormerNodes{HasNewAuthority: true, HasOtherGateways: true}})
 			if errors.Is(err, restore.ErrNotEmpty) {
 				return nil // An earlier process finished this restore, and ended before it recorded that in the directory.
 			} else if err == nil {
@@ -153,7 +153,7 @@ func (o *repositoryRestoreOptions) restoreOntoNodes(ctx context.Context, directo
 	if err != nil {
 		return err
 	}
-	target := restore.Target{Spec: plan.buildSpec(token), HasNewAuthority: plan.IsForRestore, StoreToken: func(token string) error {
+	target := restore.Target{Spec: plan.buildSpec(token), FormerNodes: metadata.FormerNodes{HasNewAuthority: plan.IsForRestore}, StoreToken: func(token string) error {
 		tokenPath := filepath.Join(directory, adminTokenFileName)
 		fmt.Fprintf(os.Stderr, "The token in %s is no administrator's in this point, so a new one replaces it.\n", tokenPath)
 		return atomicfile.WriteBytes(tokenPath, 0o600, []byte(token+"\n"))

@@ -21,18 +21,18 @@ func findBackupVolumeRecords() (datadir.VolumeRecords, error) {
 	return datadir.VolumeRecords(filepath.Join(directory, "tessera", "backup-volumes")), nil
 }
 
-// checkBackupVolume fails if the volume that earlier backups to the directory at path found is not mounted.
-// creationError is set if the volume cannot be recorded. An absent repository may then be one on an unmounted volume.
-func checkBackupVolume(path string) (creationError, err error) {
-	records, creationError := findBackupVolumeRecords()
-	if creationError == nil {
+// checkBackupVolume records the volume of the directory at path, and fails if one that earlier backups found there is not mounted.
+// With isEmpty it also fails without a record, because the absent repository may then be one on an unmounted volume.
+func checkBackupVolume(path string, isEmpty bool) error {
+	records, recordError := findBackupVolumeRecords()
+	if recordError == nil {
 		if err := records.CheckMounted(path); err != nil {
-			return nil, err
+			return err
 		}
-		creationError = records.AddVolume(path)
+		recordError = records.AddVolume(path)
 	}
-	if creationError != nil {
-		creationError = fmt.Errorf("it holds no repository, and creating one requires a writable configuration directory, which records its volume: %w", creationError)
+	if recordError != nil && isEmpty {
+		return fmt.Errorf("it holds no repository, and creating one requires a writable configuration directory, which records its volume: %w", recordError)
 	}
-	return creationError, nil
+	return nil
 }

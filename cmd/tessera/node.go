@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +74,11 @@ A node that is down is declared destroyed. Its ID can be used again only to impo
 // removeNode returns the number of partitions or groups that the node leaves to repair.
 func removeNode(ctx context.Context, sdk *client.Client, nodeID string, force bool) (repairCount int, err error) {
 	node, err := getNode(ctx, sdk, nodeID)
-	if err != nil {
+	if errors.Is(err, errNotInCluster) && force { // A restore may have dropped it.
+		return 0, sdk.RemoveNode(ctx, nodeID, force)
+	} else if errors.Is(err, errNotInCluster) {
+		return 0, fmt.Errorf("%w; if a restore or a forced recovery has dropped it, add --force to refuse its certificate", err)
+	} else if err != nil {
 		return 0, err
 	}
 	if !isUp(node) || countRemainingAssignments(node) == 0 {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -31,6 +32,8 @@ func countRemainingAssignments(node api.Node) int {
 	return node.AssignmentCount
 }
 
+var errNotInCluster = errors.New("not in the cluster")
+
 // getNode returns the current state of a node. A status that the control group did not confirm can
 // predate this command's own change, so it is read again.
 func getNode(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
@@ -43,7 +46,7 @@ func getNode(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, 
 			if index := slices.IndexFunc(cluster.Nodes, func(node api.Node) bool { return node.ID == nodeID }); index >= 0 {
 				return cluster.Nodes[index], nil
 			}
-			return api.Node{}, fmt.Errorf("node %q is not in the cluster", nodeID)
+			return api.Node{}, fmt.Errorf("node %q is %w", nodeID, errNotInCluster)
 		}
 		if err := wait.Sleep(ctx, drainPollInterval); err != nil {
 			return api.Node{}, err

@@ -81,6 +81,12 @@ func CanAdminister(user *User, revoked []Grant) bool {
 	})
 }
 
+// IsCachedAdministrator reports whether the account cache has an administrator called name. Gateways only.
+func (c *Client) IsCachedAdministrator(name string) bool {
+	user, _ := c.cache.findUser(name)
+	return user.GetIsAdministrator()
+}
+
 // ErrReplayPending refuses a request in a new history until the revocations of the earlier ones are in effect.
 var ErrReplayPending = api.NewProblem(api.CodeUnavailable, "after a restore or a forced recovery, this gateway serves once it has repeated the earlier "+
 	"revocations, which it reads from the storage nodes; start those, or remove the lost ones with the operator's token")

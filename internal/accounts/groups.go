@@ -98,18 +98,20 @@ func (c *Client) CreateGroup(ctx context.Context, actor Identity, idempotencyKey
 }
 
 // UpdateGroup replaces the name and the external ID of a group, unless they are nil.
-func (c *Client) UpdateGroup(ctx context.Context, actor Identity, id api.GroupID, name, externalID *string) error {
+func (c *Client) UpdateGroup(ctx context.Context, actor Identity, idempotencyKey string, id api.GroupID, name, externalID *string) error {
 	err, detail := c.checkGroupVersion(), "id="+id.String()
 	if externalID != nil {
 		err, detail = cmp.Or(err, api.ValidateExternalID(*externalID)), detail+" external_id="+*externalID
 	}
+	digestInputs := []string{detail}
 	if name != nil {
-		err = cmp.Or(err, api.ValidateGroupName(*name))
+		err, digestInputs = cmp.Or(err, api.ValidateGroupName(*name)), append(digestInputs, *name)
 	}
 	if err != nil {
 		return err
 	}
 	return c.executeAndRefresh(ctx, &controlpb.Command{
+		RequestId: c.deriveSecret(idempotencyKey, "update group", actor.User, actor.DeviceID), RequestDigest: c.deriveSecret(idempotencyKey, digestInputs...),
 		ChangeGroup: &controlpb.GroupChange{Action: controlpb.GroupChange_UPDATE, Id: uint64(id), Name: name, ExternalId: externalID},
 		AuditEvent:  actor.NewEvent("group.update", "", detail),
 	})

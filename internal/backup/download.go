@@ -57,6 +57,9 @@ func (d *Download) getGroupPath(plan api.BackupPlan, group int) string {
 // Run replaces the file by a complete, verified backup. With isResumed it continues the backup of
 // an earlier Run, if there is one of the current history and splits. Otherwise it discards that.
 func (d *Download) Run(ctx context.Context, isResumed bool) (Summary, error) {
+	if err := d.resolvePath(); err != nil {
+		return Summary{}, err
+	}
 	unlock, err := d.lockCheckpoint()
 	if err != nil {
 		return Summary{}, err
@@ -75,6 +78,22 @@ func (d *Download) Run(ctx context.Context, isResumed bool) (Summary, error) {
 		return err
 	})
 	return summary, err
+}
+
+// resolvePath follows a symlink at Path, and refuses anything but a regular file, because the final rename would replace either.
+func (d *Download) resolvePath() error {
+	if info, err := os.Stat(d.Path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; a backup cannot be written to a directory, a pipe or a device", d.Path)
+	}
+	if info, err := os.Lstat(d.Path); err != nil || info.Mode()&fs.ModeSymlink == 0 {
+		return nil // The lock reports any error other than an absent file.
+	}
+	target, err := filepath.EvalSymlinks(d.Path)
+	if err != nil {
+		return fmt.Errorf("%s is a symlink without a target; pass the path of the file itself: %w", d.Path, err)
+	}
+	d.Path = target
+	return nil
 }
 
 func (d *Download) writeFile(ctx context.Context, plan api.BackupPlan) (Summary, error) {

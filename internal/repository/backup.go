@@ -38,8 +38,8 @@ type Backup struct {
 	ParallelCount int
 	// Retention, unless it is 0, is the time for which Object Lock keeps every object that the point needs.
 	Retention time.Duration
-	// CreationError, unless it is nil, is returned instead of creating a repository.
-	CreationError error
+	// CheckLocation, unless it is nil, follows each look at the store. isEmpty says that a repository would be created there.
+	CheckLocation func(isEmpty bool) error
 	Progress      Progress
 	// HasCreatedRepository is set by Run.
 	HasCreatedRepository bool
@@ -87,9 +87,12 @@ func (b *Backup) Run(ctx context.Context) (Summary, error) {
 func (b *Backup) openRepository(ctx context.Context, clusterID string) (lockContext context.Context, unlock func(), err error) {
 	openExisting := func() (err error) {
 		if b.repository, err = Open(ctx, b.Store, b.Password); errors.Is(err, ErrNotFound) {
-			return cmp.Or(checkIsEmpty(ctx, b.Store), b.CreationError)
+			err = checkIsEmpty(ctx, b.Store)
 		} else if err == nil && b.repository.ClusterID != clusterID {
 			return fmt.Errorf("the repository belongs to cluster %s, and the gateway to cluster %s", b.repository.ClusterID, clusterID)
+		}
+		if err == nil && b.CheckLocation != nil { // The store is now bound to its directory, or Lock precedes another look.
+			err = b.CheckLocation(b.repository == nil)
 		}
 		return err
 	}

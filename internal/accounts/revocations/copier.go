@@ -44,7 +44,11 @@ type Copier struct {
 
 // selectStorageHolders returns storage nodes that are up, from as many domains as possible. A change of the map replaces few of them.
 func selectStorageHolders(current *clustermap.Map) []*clustermap.Node {
-	nodes := slices.DeleteFunc(current.ListNodes(clustermap.RoleStorage), func(member *clustermap.Node) bool { return !member.IsUp() })
+	return selectAcrossDomains(slices.DeleteFunc(current.ListNodes(clustermap.RoleStorage), func(member *clustermap.Node) bool { return !member.IsUp() }))
+}
+
+// selectAcrossDomains returns at most maxStorageHolders of nodes, which it reorders.
+func selectAcrossDomains(nodes []*clustermap.Node) []*clustermap.Node {
 	slices.SortStableFunc(nodes, func(left, right *clustermap.Node) int {
 		return cmp.Compare(crc32.ChecksumIEEE([]byte(left.ID)), crc32.ChecksumIEEE([]byte(right.ID)))
 	})

@@ -49,6 +49,8 @@ type storeRequest struct {
 	Grants []accounts.Grant `json:"grants"`
 	// IsBacklog is set for grants of unknown age, which must not evict others.
 	IsBacklog bool `json:"is_backlog"`
+	// ProbedHistoryNumber makes a holder with a later history refuse the request. Such a request has no grants.
+	ProbedHistoryNumber *uint64 `json:"probed_history_number,omitempty"`
 }
 
 // Holder keeps one copy of the revoked grants, in the data directory of a gateway or a storage node.
@@ -107,6 +109,9 @@ func (h *Holder) listGrants(_ context.Context, request listRequest) (page grantP
 }
 
 func (h *Holder) storeGrants(ctx context.Context, request storeRequest) (storeID uint64, err error) {
+	if err := h.checkHistoryNumber(request.ProbedHistoryNumber); err != nil {
+		return 0, err
+	}
 	if err := h.runInLineage(request.lineageField, func() {
 		for _, grant := range request.Grants {
 			if !request.IsBacklog || h.store.hasRoom(grant.Kind) {

@@ -13,6 +13,7 @@ package revocations
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
@@ -42,6 +43,8 @@ type Log struct {
 	shards   *shard.Client
 	pool     *rpc.Pool
 	progress observable.Value[progress]
+	// laterHistoryNumber is the highest that probeForLaterHistory has found, or 0.
+	laterHistoryNumber atomic.Uint64
 
 	pendingMutex sync.Mutex
 	// pendingGrants wait for the first map; see insertRetainedGrants.
@@ -65,6 +68,7 @@ func (l *Log) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { l.repeatInNewHistories(ctx) })
 	tasks.Go(func() { l.exchangeWithHolders(ctx) })
+	tasks.Go(func() { l.probeSilentNodes(ctx) })
 	return l.Holder.Run(ctx)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -21,6 +22,7 @@ type progress struct {
 // WaitUntilRepeated returns nil once a starting gateway should accept requests. The wait is limited, so that
 // a shard without a quorum does not keep it from serving the others, nor a missing storage node from serving the operator.
 func (l *Log) WaitUntilRepeated(ctx context.Context) error {
+	l.probeForLaterHistory(ctx, func(*clustermap.Node) bool { return true }) // A map that has just been loaded lists every node as up.
 	if l.WaitForAccounts(ctx) == nil {
 		shardContext, cancel := context.WithTimeout(ctx, shard.QuorumWaitTimeout)
 		defer cancel()
@@ -43,12 +45,12 @@ func (l *Log) WaitForShard(ctx context.Context, shardIndex int, historyID string
 
 func (l *Log) waitForProgress(ctx context.Context, isReached func(progress) bool) error {
 	if isReached(l.progress.Load()) {
-		return nil
+		return l.checkHistoryIsCurrent()
 	}
 	ctx, cancel := context.WithTimeout(ctx, replayWaitTimeout)
 	defer cancel()
 	if _, err := l.progress.WaitUntil(ctx, isReached); err != nil {
 		return accounts.ErrReplayPending
 	}
-	return nil
+	return l.checkHistoryIsCurrent()
 }

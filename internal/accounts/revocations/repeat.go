@@ -23,6 +23,9 @@ const (
 	repetitionRetryDelay   = 200 * time.Millisecond
 )
 
+// administratorKinds are those whose revocation is refused for the last administrator.
+var administratorKinds = []accounts.GrantKind{accounts.GrantDevice, accounts.GrantDerived, accounts.GrantEnabled, accounts.GrantAdministrator}
+
 // repeatInNewHistories runs until ctx ends. A new history cancels the repetition in the previous one.
 func (l *Log) repeatInNewHistories(ctx context.Context) {
 	for current, err := l.control.WaitForChange(ctx, 0); err == nil; {
@@ -129,14 +132,40 @@ func (l *Log) repeatInControlGroup(ctx context.Context, grants []accounts.Grant)
 	}
 }
 
-// revokeGrants retries revoke for each of grants until it succeeds or ctx ends.
-// It retains the last administrator or owner, and a purged file that has later revisions.
+// groupCompetingGrants returns sequences in the order of grants. Those of one sequence decide together who is the
+// last owner of a namespace, or the last administrator. Every other grant is a sequence by itself.
+func groupCompetingGrants(grants []accounts.Grant, isAdministrator func(user string) bool) (sequences [][]accounts.Grant) {
+	const administrators = 0 // It is no namespace's ID.
+	indexByNamespace := map[uint64]int{}
+	for _, grant := range grants {
+		namespace, isCompeting := grant.Namespace, grant.Kind == accounts.GrantMembership || grant.Kind == accounts.GrantRole
+		if slices.Contains(administratorKinds, grant.Kind) {
+			namespace, isCompeting = administrators, isAdministrator(grant.User)
+		}
+		index, hasSequence := indexByNamespace[namespace]
+		if !isCompeting || !hasSequence {
+			index, sequences = len(sequences), append(sequences, nil)
+		}
+		if sequences[index] = append(sequences[index], grant); isCompeting {
+			indexByNamespace[namespace] = index
+		}
+	}
+	return sequences
+}
+
+// revokeGrants retries revoke for each of grants, which are oldest first, until it succeeds or ctx ends. It retains the
+// administrator or owner who was revoked last if none would remain, and a purged file that has later revisions.
 func (l *Log) revokeGrants(ctx context.Context, grants []accounts.Grant, revoke func(context.Context, accounts.Grant) error) {
 	var calls errgroup.Group
 	calls.SetLimit(maxParallelRepetitions)
-	for _, grant := range slices.Backward(grants) { // A new history lacks the newest revocations.
+	for _, sequence := range slices.Backward(groupCompetingGrants(grants, l.accounts.IsCachedAdministrator)) { // A new history lacks the newest revocations.
 		calls.Go(func() error {
-			return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error { return l.revokeGrant(ctx, grant, revoke) })
+			for _, grant := range sequence {
+				if err := retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error { return l.revokeGrant(ctx, grant, revoke) }); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	}
 	_ = calls.Wait() // It fails only if ctx has ended.

@@ -165,9 +165,7 @@ func (s *store) listGrantsAfter(cursor grantCursor, maxCount int) grantPage {
 		start := sort.Search(len(grants), func(index int) bool { return s.versionByGrant[grants[index]] > cursor.Version })
 		page.Grants = append(page.Grants, grants[start:min(len(grants), start+maxCount)]...)
 	}
-	slices.SortFunc(page.Grants, func(left, right accounts.Grant) int {
-		return cmp.Compare(s.versionByGrant[left], s.versionByGrant[right])
-	})
+	slices.SortFunc(page.Grants, s.compareVersionsLocked)
 	if len(page.Grants) >= maxCount {
 		page.Grants, page.Next.Version = page.Grants[:maxCount], s.versionByGrant[page.Grants[maxCount-1]]
 	}
@@ -186,11 +184,17 @@ func (s *store) listGrants() (grants []accounts.Grant, repeatedHistoryID string)
 	return s.listGrantsLocked(), s.repeatedHistoryID
 }
 
+// listGrantsLocked returns the oldest first, which a rewrite of the file keeps.
 func (s *store) listGrantsLocked() (grants []accounts.Grant) {
 	for _, grantsOfKind := range s.grantsByKind {
 		grants = append(grants, grantsOfKind...)
 	}
+	slices.SortFunc(grants, s.compareVersionsLocked)
 	return grants
+}
+
+func (s *store) compareVersionsLocked(left, right accounts.Grant) int {
+	return cmp.Compare(s.versionByGrant[left], s.versionByGrant[right])
 }
 
 // flush makes the records up to version durable. Calls must be sequential.

@@ -106,7 +106,7 @@ func (h accountEndpoints) renameGroup(ctx context.Context, call *call, id api.Gr
 	if err := call.readJSON(&request); err != nil {
 		return err
 	}
-	if err := h.accounts.UpdateGroup(ctx, call.identity, id, &request.Name, nil); err != nil {
+	if err := h.accounts.UpdateGroup(ctx, call.identity, call.getIdempotencyKey(), id, &request.Name, nil); err != nil {
 		return err
 	}
 	return h.getGroup(ctx, call, id)

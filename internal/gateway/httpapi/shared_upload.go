@@ -51,10 +51,13 @@ func maskUploadError(err error) error {
 	return err
 }
 
-// recheckUploadLink fails once the link of an upload in progress is revoked or has expired. The shard checks the creator's role.
+// recheckUploadLink fails once the link of an upload in progress is revoked or has expired, or links are disabled. The shard checks the creator's role.
 func (c *call) recheckUploadLink(ctx context.Context) error {
 	if c.uploadLink == nil {
 		return nil // The first check follows admission.
+	}
+	if MaxLinkLifetime.Get(c.handler.runtime.Settings) == 0 {
+		return accounts.ErrInvalidShareLink
 	}
 	_, err := c.handler.findUnlockedLink(ctx, c)
 	return err

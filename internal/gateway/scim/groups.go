@@ -212,7 +212,7 @@ func (s groupStore) applyChange(ctx context.Context, id string, change groupChan
 	groupID := api.GroupID(group.Id)
 	added, err := s.listUsers(change, true)
 	if err == nil && (change.name != nil && *change.name != group.Name || change.externalID != nil && *change.externalID != group.ExternalId) {
-		err = s.Accounts.UpdateGroup(ctx, s.Actor, groupID, change.name, change.externalID)
+		err = s.Accounts.UpdateGroup(ctx, s.Actor, "", groupID, change.name, change.externalID)
 	}
 	if err != nil || len(added) == 0 {
 		return err

@@ -29,11 +29,18 @@ type RestoreSource struct {
 	ReadGroup func(ctx context.Context, group int, receive func(*backup.Chunk) error) error
 }
 
-// RestoreOntoNewNodes is Restore for a cluster that has lost its storage nodes too. The first map has the nodes of spec and the removed ones, no
+// FormerNodes says which nodes of a restore point can return.
+type FormerNodes struct {
+	// HasNewAuthority is set if no former node can connect with its certificate.
+	HasNewAuthority bool
+	// HasOtherGateways is set if no gateway will succeed a former one under its ID, as in a local cluster.
+	HasOtherGateways bool
+}
+
+// RestoreOntoNewNodes is Restore for a cluster that has lost its storage nodes too. The first map has the nodes of spec, the gateways and the removed nodes, no
 // partition table, a new revocation lineage, and the point as its pending restore.
 // spec.Settings override the stored ones. The shard count and the version are the backup's.
-// hasNewAuthority says that no former node can connect.
-func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec, source RestoreSource, hasNewAuthority bool) error {
+func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec, source RestoreSource, former FormerNodes) error {
 	backedUp, err := extractMap(func(receive func(*backup.Chunk) error) error { return source.ReadGroup(ctx, control.GroupID, receive) })
 	if err != nil {
 		return err
@@ -55,16 +62,20 @@ func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec
 	}
 	first := *backedUp
 	first.Nodes, first.Table, first.Losses.Suspects = map[string]*clustermap.Node{}, nil, nil
-	if !hasNewAuthority {
-		// New storage nodes may run already, at the former addresses.
-		gateways := &clustermap.Map{Nodes: maps.Clone(backedUp.Nodes)}
-		maps.DeleteFunc(gateways.Nodes, func(_ string, member *clustermap.Node) bool { return member.Role != clustermap.RoleGateway })
+	gateways := &clustermap.Map{Nodes: map[string]*clustermap.Node{}}
+	for nodeID, member := range backedUp.Nodes {
+		if member.Role == clustermap.RoleGateway {
+			gateways.Nodes[nodeID] = member
+		}
+		// Only its entry invalidates the certificate of a removed node.
+		if isRemoved := member.State == placement.Removed; isRemoved && !former.HasNewAuthority || !isRemoved && member.Role == clustermap.RoleGateway && !former.HasOtherGateways {
+			first.Nodes[nodeID] = member
+		}
+	}
+	if !former.HasNewAuthority { // New storage nodes may run already, at the former addresses.
 		if err := checkNodesAreStopped(ctx, pool, gateways); err != nil {
 			return fmt.Errorf("start the gateways after the restore: %w", err)
 		}
-		// Only its entry invalidates the certificate of a removed node.
-		maps.Copy(first.Nodes, backedUp.Nodes)
-		maps.DeleteFunc(first.Nodes, func(_ string, member *clustermap.Node) bool { return member.State != placement.Removed })
 	}
 	first.ExpectedStorageNodes, first.PartitionCount = planned.ExpectedStorageNodes, planned.PartitionCount
 	first.PartitionsPerCopyset = placement.ChoosePartitionsPerCopyset(first.PartitionCount)

@@ -317,7 +317,11 @@ func (w *treeWriter) releaseFile(file *pendingFile) {
 }
 
 func (w *treeWriter) publishFile(file *pendingFile) error {
-	if err := w.root.Chtimes(file.temporaryPath, time.Time{}, file.entry.ModifiedTime); err != nil {
+	modifiedTime := file.entry.ModifiedTime
+	if modifiedTime.IsZero() { // It was saved without one.
+		modifiedTime = time.Unix(0, file.entry.TimeUnixNano)
+	}
+	if err := w.root.Chtimes(file.temporaryPath, time.Time{}, modifiedTime); err != nil {
 		return err
 	}
 	// A volume may consider two names equal that the namespace does not.

@@ -62,8 +62,7 @@ type Target struct {
 	Spec metadata.BootstrapSpec
 	// NewPool returns a pool with the rights of the authority, which the job closes.
 	NewPool func() *rpc.Pool
-	// HasNewAuthority is set if no node of the former cluster can connect to them.
-	HasNewAuthority bool
+	metadata.FormerNodes
 	// StoreToken durably replaces Spec.AdministratorToken where the operator keeps it. It is required without HasNewAuthority.
 	StoreToken func(token string) error
 }
@@ -111,6 +110,11 @@ func (j *Job) Run(ctx context.Context, target Target) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if expectedCount := target.Spec.ExpectedStorageNodes; len(cluster.Map().Table) == 0 && 0 < expectedCount && expectedCount < cluster.Map().ExpectedStorageNodes {
+		if err := cluster.LowerExpectedStorageNodes(ctx, expectedCount); err != nil {
+			return Result{}, err
+		}
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -140,7 +144,7 @@ func (j *Job) restoreMetadata(ctx context.Context, pool *rpc.Pool, cluster *admi
 	if !isResumed {
 		j.ReportStep("Restoring the metadata.")
 		source := metadata.RestoreSource{PointID: j.Point.ID, GroupCount: j.Point.GetGroupCount(), ReadGroup: j.Point.ReadGroupChunks}
-		err := metadata.RestoreOntoNewNodes(ctx, pool, target.Spec, source, target.HasNewAuthority)
+		err := metadata.RestoreOntoNewNodes(ctx, pool, target.Spec, source, target.FormerNodes)
 		// A restarted node shows its map only once it has applied its log.
 		if isResumed = rpc.GetCode(err) == rpc.GetCode(metadata.ErrAlreadyBootstrapped); err != nil && !isResumed {
 			return false, err

@@ -98,6 +98,18 @@ func (o *Operator) WaitForPartitionTable(ctx context.Context) error {
 	return err
 }
 
+// LowerExpectedStorageNodes makes the first partition table wait for at most nodeCount storage nodes.
+func (o *Operator) LowerExpectedStorageNodes(ctx context.Context, nodeCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, operatorReadTimeout)
+	defer cancel()
+	update := &controlpb.MapUpdate{Update: &controlpb.MapUpdate_MaxExpectedStorageNodes{MaxExpectedStorageNodes: uint32(nodeCount)}}
+	if err := o.router.Call(ctx, control.GroupID, control.MethodUpdateMap, update, nil); err != nil {
+		return fmt.Errorf("lower the number of expected storage nodes to %d: %w", nodeCount, err)
+	}
+	_, err := o.Refresh(ctx)
+	return err
+}
+
 // FinishRestore lets the gateways serve.
 func (o *Operator) FinishRestore(ctx context.Context) error {
 	update := &controlpb.MapUpdate_Settings{Settings: &controlpb.SettingsUpdate{Values: map[string]string{clustermap.PendingRestore.Key: ""}}}

@@ -23,10 +23,14 @@ func InitializeFromBackup(ctx context.Context, router *route.Router, backedUp, m
 	first := mapedit.NewBuilder(backedUp, now)
 	first.Secret = clustermap.NewSecret()
 	maps.DeleteFunc(first.Nodes, func(_ string, node *clustermap.Node) bool {
-		return node.Role != clustermap.RoleStorage && node.State != placement.Removed
+		return node.Role == clustermap.RoleMetadata && node.State != placement.Removed
 	})
 	for nodeID := range first.Nodes {
 		node := *first.Nodes[nodeID]
+		// A gateway stays known, so that it can be removed, and need not announce itself to every metadata node. Devices do not learn of it until it starts.
+		if node.Role == clustermap.RoleGateway && node.State != placement.Removed {
+			node.State, node.URL, node.IsDraining, node.IsUnannounced = placement.Out, "", false, false
+		}
 		node.Incarnation, first.Nodes[nodeID] = 0, &node
 	}
 	for nodeID, planned := range metadata.Nodes {

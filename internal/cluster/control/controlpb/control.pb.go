@@ -3936,6 +3936,7 @@ type MapUpdate struct {
 	//	*MapUpdate_FinishedSplitId
 	//	*MapUpdate_MinShardCount
 	//	*MapUpdate_GroupMove
+	//	*MapUpdate_MaxExpectedStorageNodes
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
 	// Accompanies the updates of splits, which fail in another history.
 	HistoryId string `protobuf:"bytes,93,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -4164,6 +4165,15 @@ func (x *MapUpdate) GetGroupMove() *GroupMove {
 	return nil
 }
 
+func (x *MapUpdate) GetMaxExpectedStorageNodes() uint32 {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_MaxExpectedStorageNodes); ok {
+			return x.MaxExpectedStorageNodes
+		}
+	}
+	return 0
+}
+
 func (x *MapUpdate) GetHistoryId() string {
 	if x != nil {
 		return x.HistoryId
@@ -4300,6 +4310,10 @@ type MapUpdate_GroupMove struct {
 	GroupMove *GroupMove `protobuf:"bytes,95,opt,name=group_move,json=groupMove,proto3,oneof"`
 }
 
+type MapUpdate_MaxExpectedStorageNodes struct {
+	MaxExpectedStorageNodes uint32 `protobuf:"varint,232,opt,name=max_expected_storage_nodes,json=maxExpectedStorageNodes,proto3,oneof"` // Lowers the number for which the first partition table waits.
+}
+
 func (*MapUpdate_Settings) isMapUpdate_Update() {}
 
 func (*MapUpdate_Drain) isMapUpdate_Update() {}
@@ -4337,6 +4351,8 @@ func (*MapUpdate_FinishedSplitId) isMapUpdate_Update() {}
 func (*MapUpdate_MinShardCount) isMapUpdate_Update() {}
 
 func (*MapUpdate_GroupMove) isMapUpdate_Update() {}
+
+func (*MapUpdate_MaxExpectedStorageNodes) isMapUpdate_Update() {}
 
 // GroupMove places a group by load. It fails unless the group still has its former voters and preferred leader.
 type GroupMove struct {
@@ -5637,7 +5653,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xf3\v\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xb3\f\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -5662,7 +5678,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x11finished_split_id\x18\\ \x01(\x04H\x00R\x0ffinishedSplitId\x12(\n" +
 	"\x0fmin_shard_count\x18^ \x01(\rH\x00R\rminShardCount\x12;\n" +
 	"\n" +
-	"group_move\x18_ \x01(\v2\x1a.tessera.control.GroupMoveH\x00R\tgroupMove\x12\x1d\n" +
+	"group_move\x18_ \x01(\v2\x1a.tessera.control.GroupMoveH\x00R\tgroupMove\x12>\n" +
+	"\x1amax_expected_storage_nodes\x18\xe8\x01 \x01(\rH\x00R\x17maxExpectedStorageNodes\x12\x1d\n" +
 	"\n" +
 	"history_id\x18] \x01(\tR\thistoryId\x12?\n" +
 	"\x0fchild_placement\x18` \x01(\v2\x16.tessera.control.GroupR\x0echildPlacement\x12\"\n" +
@@ -5957,6 +5974,7 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_FinishedSplitId)(nil),
 		(*MapUpdate_MinShardCount)(nil),
 		(*MapUpdate_GroupMove)(nil),
+		(*MapUpdate_MaxExpectedStorageNodes)(nil),
 	}
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}

@@ -4150,6 +4150,20 @@ func (m *MapUpdate_GroupMove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *MapUpdate_MaxExpectedStorageNodes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MapUpdate_MaxExpectedStorageNodes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxExpectedStorageNodes))
+	i--
+	dAtA[i] = 0xe
+	i--
+	dAtA[i] = 0xc0
+	return len(dAtA) - i, nil
+}
 func (m *GroupMove) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6789,6 +6803,15 @@ func (m *MapUpdate_GroupMove) SizeVT() (n int) {
 		l = m.GroupMove.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *MapUpdate_MaxExpectedStorageNodes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxExpectedStorageNodes))
 	return n
 }
 func (m *GroupMove) SizeVT() (n int) {
@@ -17727,6 +17750,26 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxExpectedStorageNodes", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Update = &MapUpdate_MaxExpectedStorageNodes{MaxExpectedStorageNodes: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30941,6 +30984,26 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxExpectedStorageNodes", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Update = &MapUpdate_MaxExpectedStorageNodes{MaxExpectedStorageNodes: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,6 +123,8 @@ func (b *Builder) ApplyUpdate(request *controlpb.MapUpdate) error {
 		return b.applyShardUpdate(request)
 	case *controlpb.MapUpdate_Settings:
 		return b.updateSettings(update.Settings.GetValues())
+	case *controlpb.MapUpdate_MaxExpectedStorageNodes:
+		b.ExpectedStorageNodes, b.ChangedRoles[clustermap.RoleStorage] = min(b.ExpectedStorageNodes, int(update.MaxExpectedStorageNodes)), true
 	case *controlpb.MapUpdate_Drain:
 		return b.setDraining(update.Drain.GetNodeId(), update.Drain.GetIsDraining())
 	case *controlpb.MapUpdate_Remove:

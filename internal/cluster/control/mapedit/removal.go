@@ -60,7 +60,7 @@ func (b *Builder) removeNode(request *controlpb.RemoveUpdate) error {
 	nodeID := request.GetNodeId()
 	node := b.Nodes[nodeID]
 	if node == nil {
-		return rpc.Errorf(rpc.NotFound, "node %q is not in the cluster", nodeID)
+		return b.removeUnknownNode(nodeID, request.Force)
 	}
 	if node.State == placement.Removed {
 		return nil
@@ -84,6 +84,18 @@ func (b *Builder) removeNode(request *controlpb.RemoveUpdate) error {
 			"node %q may hold the last copy of lost or unchecked blocks; let it run until it is empty, wait for the check, or force the removal", nodeID)
 	}
 	b.updateNode(nodeID, func(node *clustermap.Node) { node.State, node.Fault = placement.Removed, "" })
+	return nil
+}
+
+// removeUnknownNode invalidates the certificate of a node that only an earlier history has known. It counts as a gateway, which may still serve in a partition.
+func (b *Builder) removeUnknownNode(nodeID string, force bool) error {
+	switch {
+	case b.GetHistoryNumber() == 0 || nodeID == "":
+		return rpc.Errorf(rpc.NotFound, "node %q is not in the cluster", nodeID)
+	case !force:
+		return rpc.Errorf(rpc.NotFound, "node %q is not in the cluster; if a restore or a forced recovery has dropped it, force the removal to refuse its certificate", nodeID)
+	}
+	b.PutNode(clustermap.Node{Node: placement.Node{ID: nodeID, State: placement.Removed}, Role: clustermap.RoleGateway})
 	return nil
 }
 
