@@ -25,4 +25,6 @@ type BackupPlan struct {
 // BackupRevocations holds the revocations and purges that a restore repeats. Each element is opaque.
 type BackupRevocations struct {
 	Revocations []json.RawMessage `json:"revocations"`
+	// IsIncomplete is set if too few storage nodes have answered. Such a list must not become part of a restore point.
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
 }

@@ -3805,6 +3805,7 @@ components:
       required: [revocations]
       properties:
         revocations: {type: array, items: {type: object}}
+        is_incomplete: {type: boolean, description: "Too few storage nodes have answered, so revocations may be missing."}
     CreateDeviceRequest:
       description: "The body of POST /v1/users/{name}/devices."
       type: object

@@ -274,8 +274,19 @@ func (b *Backup) copyPack(ctx context.Context, refs block.List, buffer []byte) e
 	return err
 }
 
+// listAllRevocations refuses an incomplete list. The list at the start of a run may be one, which can only cause another export.
+func (b *Backup) listAllRevocations(ctx context.Context) (api.BackupRevocations, error) {
+	const attemptCount = 3 // The gateway waits for the storage nodes in each.
+	for range attemptCount {
+		if list, err := b.Source.ListBackupRevocations(ctx, b.manifest.HistoryID); err != nil || !list.IsIncomplete {
+			return list, err
+		}
+	}
+	return api.BackupRevocations{}, errors.New("too few storage nodes have answered; start those that are down, or remove them")
+}
+
 func (b *Backup) copyRevocations(ctx context.Context) error {
-	list, err := b.Source.ListBackupRevocations(ctx, b.manifest.HistoryID)
+	list, err := b.listAllRevocations(ctx)
 	if err != nil {
 		return fmt.Errorf("read the revocations: %w", err)
 	}

@@ -8,19 +8,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// collectionTimeout is below the time for which the SDK retries a request.
+// collectionTimeout exceeds collectionGracePeriod and a callTimeout.
 const collectionTimeout = 10 * time.Second
 
 // CollectGrants returns every acknowledged revocation, for a restore point. This gateway may have been down, so it reads the holders as a new history does.
-func (l *Log) CollectGrants(ctx context.Context) ([]accounts.Grant, error) {
+// isComplete is false if too few of them have answered.
+func (l *Log) CollectGrants(ctx context.Context) (grants []accounts.Grant, isComplete bool, err error) {
 	if err := l.WaitForAccounts(ctx); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// The gateway's own store must not receive them, because it repeats only the grants that are new to it.
 	l.enterLineage()
@@ -29,11 +29,9 @@ func (l *Log) CollectGrants(ctx context.Context) ([]accounts.Grant, error) {
 	defer holders.tasks.Wait()
 	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
 	defer cancel()
-	if holders.waitForQuorum(ctx) != nil {
-		return nil, api.NewProblem(api.CodeUnavailable, "too few storage nodes have sent their revocations within %s; start those that are down, or remove them", collectionTimeout)
-	}
-	grants, _ := scratch.store.listGrants()
-	return grants, nil
+	isComplete = holders.waitForQuorum(ctx) == nil
+	grants, _ = scratch.store.listGrants()
+	return grants, isComplete, nil
 }
 
 // RestoreGrants stores the result of CollectGrants on the storage holders of current, from which gateways collect and repeat them.

@@ -105,11 +105,11 @@ func (h clusterEndpoints) downloadRevocations(ctx context.Context, call *call) e
 	if err := h.checkContentBackup(ctx, call); err != nil {
 		return err
 	}
-	grants, err := h.revocations.CollectGrants(ctx)
+	grants, isComplete, err := h.revocations.CollectGrants(ctx)
 	if err != nil {
 		return err
 	}
-	list := api.BackupRevocations{Revocations: make([]json.RawMessage, len(grants))}
+	list := api.BackupRevocations{Revocations: make([]json.RawMessage, len(grants)), IsIncomplete: !isComplete}
 	for index, grant := range grants {
 		list.Revocations[index], _ = json.Marshal(grant) // Strings and integers always encode.
 	}
