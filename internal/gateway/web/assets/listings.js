@@ -23,7 +23,7 @@ export const readWithNewParameters = (namespace, suffix, parameters, newParamete
  */
 export async function listConflicts(namespace) {
   /** @type {{items: Conflict[], hasMore: boolean}} */
-  const {items: conflicts, hasMore} = await readListing(MAX_LISTED_CONFLICTS, async (paging) => {
+  const {items: conflicts, hasMore} = await readListing(MAX_LISTED_CONFLICTS, async (/** @type {object} */ paging) => {
     const page = await readWithNewParameters(namespace, 'conflicts', paging, {include: 'superseded'});
     return {...page, files: page.conflicts};
   });
