@@ -186,6 +186,12 @@ func (m *Map) ListPlacementNodes(role string) []placement.Node {
 	return nodes
 }
 
+// IsDraining is false for a node that m lacks.
+func (m *Map) IsDraining(nodeID string) bool {
+	node := m.Nodes[nodeID]
+	return node != nil && node.IsDraining
+}
+
 // CountAssignments returns, by node ID, the number of partitions held and groups assigned.
 func (m *Map) CountAssignments() map[string]int {
 	counts := make(map[string]int)

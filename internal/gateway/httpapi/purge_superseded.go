@@ -55,18 +55,7 @@ func (h fileEndpoints) purgeSuperseded(ctx context.Context, call *call) error {
 	if _, err := h.control.Refresh(ctx); err != nil {
 		return err
 	}
-	switch {
-	case !PurgeEnabled.Get(h.runtime.Settings):
-		return errPurgeDisabled
-	case !request.IsConfirmed:
-		return api.NewProblem(api.CodeInvalidRequest, "confirm is false; a purge irreversibly erases the content of the versions")
-	case request.HistoryID == "":
-		return api.NewProblem(api.CodeInvalidRequest, "history_id is empty, expected that of the list of superseded versions")
-	}
-	if err := cmp.Or(h.checkCutoff(request.Before), call.requireHistory(request.HistoryID)); err != nil {
-		return err
-	}
-	result, err := h.shards.PurgeSuperseded(ctx, call.scope, request.Versions, request.Before)
+	result, err := h.executeSupersededPurge(ctx, call, request)
 	if err != nil {
 		return err
 	}
@@ -78,4 +67,23 @@ func (h fileEndpoints) purgeSuperseded(ctx context.Context, call *call) error {
 		return api.NewProblem(api.CodeUnavailable, "%d versions are purged, but some of their blocks are still referenced: %v", len(result.Purged), err)
 	}
 	return call.writeJSON(http.StatusOK, result)
+}
+
+func (h fileEndpoints) executeSupersededPurge(ctx context.Context, call *call, request api.PurgeSupersededRequest) (result api.PurgeSupersededResult, err error) {
+	switch {
+	case !PurgeEnabled.Get(h.runtime.Settings):
+		result, isRetry, err := h.shards.FindRecordedSupersededPurge(ctx, call.scope, request.Versions, request.Before)
+		if err == nil && !isRetry {
+			err = errPurgeDisabled
+		}
+		return result, err
+	case !request.IsConfirmed:
+		return result, api.NewProblem(api.CodeInvalidRequest, "confirm is false; a purge irreversibly erases the content of the versions")
+	case request.HistoryID == "":
+		return result, api.NewProblem(api.CodeInvalidRequest, "history_id is empty, expected that of the list of superseded versions")
+	}
+	if err := cmp.Or(h.checkCutoff(request.Before), call.requireHistory(request.HistoryID)); err != nil {
+		return result, err
+	}
+	return h.shards.PurgeSuperseded(ctx, call.scope, request.Versions, request.Before)
 }

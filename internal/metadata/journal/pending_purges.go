@@ -21,7 +21,7 @@ func newPendingPurgeRefusal() *refusal {
 func (m *Machine) HasPendingPurges() bool { return len(m.shard.PurgingNamespaces) > 0 }
 
 func (v *view) hasPendingPurge() bool {
-	return v.head.LastPurgeSeq > 0 && slices.Contains(getShardState(v.state).PurgingNamespaces, v.namespace)
+	return slices.Contains(getShardState(v.state).PurgingNamespaces, v.namespace)
 }
 
 // startErasure changes the shard's state at once, so no refusal may follow it.

@@ -192,16 +192,19 @@ func maskRevision(revision *node) {
 	revision.IsPurged, revision.Op = true, string(api.ChangePurge)
 }
 
-// maskLockChange replaces the change of a purged file's lock with a tombstone, in place.
-// Such an entry is not a revision, so erasure does not find it.
+// maskLockChange replaces each change of a purged file's lock with a tombstone, in place.
+// Such a change is not a revision, so erasure does not find it.
 func (v *view) maskLockChange(journalEntry *wire.JournalEntry) {
-	if journalEntry.Seq > v.head.LastPurgeSeq || len(journalEntry.Changes) != 1 {
+	if journalEntry.Seq > v.head.LastPurgeSeq {
 		return
 	}
-	change := journalEntry.Changes[0]
-	if op := api.ChangeOp(change.Op); (op == api.ChangeLock || op == api.ChangeUnlock || op == api.ChangeBreakLock) && v.getNode(change.FileId).GetIsPurged() {
-		maskChanges(journalEntry, map[uint64]bool{change.FileId: true})
+	isPurged := map[uint64]bool{}
+	for _, change := range journalEntry.Changes {
+		if op := api.ChangeOp(change.Op); op == api.ChangeLock || op == api.ChangeUnlock || op == api.ChangeBreakLock {
+			isPurged[change.FileId] = v.getNode(change.FileId).GetIsPurged()
+		}
 	}
+	maskChanges(journalEntry, isPurged)
 }
 
 // maskChanges replaces the changes of the file IDs in isPurged with tombstones, in place.

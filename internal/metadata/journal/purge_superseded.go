@@ -29,98 +29,6 @@ const (
 	timeCheckModulus = 16381
 )
 
-// supersessionRules decides which versions of one namespace may be purged.
-type supersessionRules struct {
-	*view
-	beforeUnixNano int64
-	// acceptsHiddenSuccessor is set for a command of format version 4.
-	acceptsHiddenSuccessor bool
-	// isInConflict has both files of each open conflict.
-	isInConflict map[uint64]bool
-	// isMarkedSave has the file ID and the revision of the save of each open mark.
-	isMarkedSave map[[2]uint64]bool
-	// markedSeqs holds, in ascending order, the seq from which each open mark would restore its document.
-	// A document may have several files, so all versions of such a seq are kept.
-	markedSeqs []uint64
-}
-
-func (v *view) loadSupersessionRules(beforeUnixNano int64) (*supersessionRules, *refusal) {
-	openCount := 0
-	for _, prefix := range [...][]byte{newKey(prefixConflict, v.namespace), newKey(prefixMark, v.namespace)} {
-		for range scanPrefix(v.state, prefix) {
-			if openCount++; openCount > maxOpenConflictCount {
-				return nil, newRefusal(api.CodeInvalidState,
-					"namespace %s has more than %d open conflicts and marks; resolve them before a purge of superseded versions", api.NamespaceID(v.namespace), maxOpenConflictCount)
-			}
-		}
-	}
-	rules := &supersessionRules{view: v, beforeUnixNano: beforeUnixNano, isInConflict: map[uint64]bool{}, isMarkedSave: map[[2]uint64]bool{}}
-	for key := range scanPrefix(v.state, newKey(prefixConflict, v.namespace)) {
-		_, fileID := cutLastInteger(key)
-		if conflictCopy := v.findByID(fileID); conflictCopy != nil {
-			rules.isInConflict[fileID], rules.isInConflict[conflictCopy.ConflictOf] = true, true
-		}
-	}
-	for key, mark := range decodeRecords[journalpb.Mark](scanPrefix(v.state, newKey(prefixMark, v.namespace))) {
-		remainder, revision := cutLastInteger(key)
-		_, fileID := cutLastInteger(remainder)
-		if superseded := v.withSeq(revision).getNode(fileID); superseded != nil {
-			rules.markedSeqs = append(rules.markedSeqs, v.findLastCurrentSeq(superseded, mark.Revision))
-		}
-		rules.isMarkedSave[[2]uint64{mark.FileId, mark.Revision}] = true
-	}
-	slices.Sort(rules.markedSeqs)
-	return rules, nil
-}
-
-func startsVersion(revision *node) bool {
-	return revision.HoldsReferences || revision.HasReleasedReferences
-}
-
-// isSuccessor is false for a version that no seq shows, because its commit also deleted the file or an ancestor.
-func (r *supersessionRules) isSuccessor(revision *node) bool {
-	return startsVersion(revision) && (r.acceptsHiddenSuccessor || r.withSeq(revision.Revision).findByID(revision.FileId) != nil)
-}
-
-// hasLostBlock reports whether the shard lists a block of revision as lost.
-func (v *view) hasLostBlock(revision *node) bool {
-	for _, ref := range v.iterateBlocks(revision, 0) {
-		if _, isLost := v.state.Get(newLostBlockKey(ref.Hash[:])); isLost {
-			return true
-		}
-	}
-	return false
-}
-
-// findPurgeableRevisions returns the unpurged revisions of the version that starts with first, oldest first, or nil if it must be kept.
-func (r *supersessionRules) findPurgeableRevisions(first *node) []*node {
-	if !first.GetHoldsReferences() || first.Size == 0 || first.TimeUnixNano > r.beforeUnixNano || r.isInConflict[first.FileId] {
-		return nil
-	}
-	last := r.getNode(first.FileId)
-	if last == nil || last.IsPurged {
-		return nil
-	}
-	successor, revisions, isReplaced := last, []*node{first}, false
-	lower, upper := newKey(prefixOldNode, r.namespace, first.FileId, first.Revision+1), newKey(prefixOldNode, r.namespace, first.FileId+1)
-	for _, later := range decodeRecords[node](r.state.Scan(lower, upper)) {
-		if r.isSuccessor(later) {
-			successor = later
-			break
-		}
-		if isReplaced = isReplaced || startsVersion(later); !isReplaced && !later.IsDeleted && !later.IsContentPurged {
-			revisions = append(revisions, later)
-		}
-	}
-	markIndex, _ := slices.BinarySearch(r.markedSeqs, first.Revision)
-	isMarked := markIndex < len(r.markedSeqs) && r.markedSeqs[markIndex] < successor.Revision ||
-		slices.ContainsFunc(revisions, func(revision *node) bool { return r.isMarkedSave[[2]uint64{revision.FileId, revision.Revision}] })
-	if isMarked || successor == last && !r.isSuccessor(last) || successor.TimeUnixNano > r.beforeUnixNano {
-		return nil
-	}
-	return revisions
-}
-
 // listSuperseded adds the first revision of each purgeable version at or beneath query.Path. A deleted file is where it last was.
 // A position is the ID of the entry at that path, and the file ID and revision with which the page starts.
 func (v *view) listSuperseded(query *journalpb.Query, answer *journalpb.Answer) *refusal {
@@ -146,8 +54,8 @@ func (v *view) listSuperseded(query *journalpb.Query, answer *journalpb.Answer) 
 			return nil
 		}
 	}
-	rules, reason := v.loadSupersessionRules(query.TimeUnixNano)
-	if reason != nil {
+	rules := v.newSupersessionRules(query.TimeUnixNano)
+	if reason := rules.loadConflicts(skipDeletedCopy); reason != nil {
 		return reason
 	}
 	mayHaveLostBlocks, isLastVersionLost := v.mayHaveLostBlocks(), false
@@ -183,10 +91,9 @@ func (t *transaction) purgeSuperseded(purge *journalpb.PurgeSuperseded) *refusal
 		return newAdministratorRequired(t.command.User)
 	}
 	rules, reason := t.loadSupersessionRules(purge.BeforeUnixNano)
-	if reason != nil {
+	if t.isRepeatedPurge = t.result.HasMore; reason != nil || t.result.HasMore {
 		return reason
 	}
-	rules.acceptsHiddenSuccessor = t.shard.FormatVersion < 5
 	var purged []*journalpb.SupersededVersion
 	for _, version := range purge.Versions {
 		first := getRecord[node](t.state, newKey(prefixOldNode, t.namespace, version.FileId, version.Revision))

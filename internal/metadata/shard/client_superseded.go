@@ -27,24 +27,47 @@ func (c *Client) PurgeSuperseded(ctx context.Context, scope Scope, versions []ap
 	if err := c.checkAdministrationVersion(supersededFeature); err != nil {
 		return api.PurgeSupersededResult{}, err
 	}
-	purge := &journalpb.PurgeSuperseded{BeforeUnixNano: clampToUnixNano(before), Versions: convertAll(versions, func(version api.Version) *journalpb.SupersededVersion {
+	result, err := c.executeSupersededPurge(ctx, scope, encodeSupersededPurge(versions, before))
+	return decodeSupersededResult(result), err
+}
+
+// FindRecordedSupersededPurge returns the result of an earlier PurgeSuperseded with these arguments. It changes nothing.
+func (c *Client) FindRecordedSupersededPurge(ctx context.Context, scope Scope, versions []api.Version, before time.Time) (result api.PurgeSupersededResult, isFound bool, err error) {
+	command, err := newSupersededCommand(scope, encodeSupersededPurge(versions, before))
+	if err != nil {
+		return result, false, err
+	}
+	command.Action = &journalpb.Command_Purge{Purge: &journalpb.Purge{}} // The preview of this action only looks up the key and the digest.
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_PREVIEW_COMMIT, Command: command})
+	return decodeSupersededResult(answer.GetRecordedResult()), answer.GetRecordedResult() != nil, err
+}
+
+func encodeSupersededPurge(versions []api.Version, before time.Time) *journalpb.PurgeSuperseded {
+	return &journalpb.PurgeSuperseded{BeforeUnixNano: clampToUnixNano(before), Versions: convertAll(versions, func(version api.Version) *journalpb.SupersededVersion {
 		return &journalpb.SupersededVersion{FileId: uint64(version.FileID), Revision: uint64(version.Revision)}
 	})}
-	result, err := c.executeSupersededPurge(ctx, scope, purge)
+}
+
+func decodeSupersededResult(result *journalpb.Result) api.PurgeSupersededResult {
 	purged := make([]api.Version, len(result.GetFileIds()))
 	for index := range purged {
 		purged[index] = api.Version{FileID: api.FileID(result.FileIds[index]), Revision: api.Seq(result.Revisions[index])}
 	}
-	return api.PurgeSupersededResult{Purged: purged, HasMore: result.GetHasMore()}, err
+	return api.PurgeSupersededResult{Purged: purged, HasMore: result.GetHasMore()}
+}
+
+func newSupersededCommand(scope Scope, purge *journalpb.PurgeSuperseded) (*journalpb.Command, error) {
+	encoded, err := purge.MarshalVT()
+	command := scope.newCommand(scope.IdempotencyKey)
+	command.RequestDigest, command.Action = computeRequestDigest(append([]byte("superseded:"), encoded...)), &journalpb.Command_PurgeSuperseded{PurgeSuperseded: purge}
+	return command, err
 }
 
 func (c *Client) executeSupersededPurge(ctx context.Context, scope Scope, purge *journalpb.PurgeSuperseded) (*journalpb.Result, error) {
-	encoded, err := purge.MarshalVT()
+	command, err := newSupersededCommand(scope, purge)
 	if err != nil {
 		return nil, err
 	}
-	command := scope.newCommand(scope.IdempotencyKey)
-	command.RequestDigest, command.Action = computeRequestDigest(append([]byte("superseded:"), encoded...)), &journalpb.Command_PurgeSuperseded{PurgeSuperseded: purge}
 	return c.executeInNamespace(ctx, command)
 }
 

@@ -74,6 +74,11 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	for lastTime := time.Now(); pacing.SleepUntilMultiple(ctx, urgentReclaimInterval) == nil; {
 		_ = r.sweeper.FollowHistory() // reclaimSpace reports a failure.
 		stats := r.sweeper.store.Stats()
+		if stats.TrashedCount > 0 && r.sweeper.getMap().IsDraining(r.runtime.NodeID) {
+			if err := r.releaseTrash(); err != nil {
+				r.runtime.Logger.Error("a draining node could not restore its trash", "error", err)
+			}
+		}
 		isUrgent := stats.DeadBytes > lastDeadBytes && float64(stats.AvailableBytes) < lowSpaceFraction*float64(stats.DiskBytes)
 		if !isUrgent && time.Since(lastTime) < reclaimInterval {
 			continue
@@ -93,14 +98,31 @@ func hasAllCopies(clusterMap *clustermap.Map) bool {
 	})
 }
 
+// releaseTrash makes the unexpired trash of a draining node live, so that handoffs move it to nodes that stay.
+// A restore within gc.trash_period may need those blocks. A later cycle trashes them again.
+func (r *Reclaimer) releaseTrash() error {
+	if err := r.emptyExpiredTrash(); err != nil {
+		return err
+	}
+	return r.sweeper.store.RestoreTrash()
+}
+
+// emptyExpiredTrash does nothing while GC is suspended, because restored metadata can reference trashed blocks.
+func (r *Reclaimer) emptyExpiredTrash() error {
+	if r.sweeper.getMap().GCSuspended {
+		return nil
+	}
+	if err := r.sweeper.FollowHistory(); err != nil {
+		return err
+	}
+	r.sweeper.store.EmptyTrash(time.Now().Add(-trashPeriod.Get(r.runtime.Settings)))
+	return nil
+}
+
 func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, error) {
 	store := r.sweeper.store
-	// Restored metadata can reference trashed blocks, so suspension also preserves the trash.
-	if !r.sweeper.getMap().GCSuspended {
-		if err := r.sweeper.FollowHistory(); err != nil {
-			return 0, err
-		}
-		store.EmptyTrash(time.Now().Add(-trashPeriod.Get(r.runtime.Settings)))
+	if err := r.emptyExpiredTrash(); err != nil {
+		return 0, err
 	}
 	admit := func(byteCount int) error { return r.scheduler.Acquire(ctx, throttle.Maintenance, byteCount) }
 	var punchedBytes int64

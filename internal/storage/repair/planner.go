@@ -106,7 +106,9 @@ func (p *Planner) Update(clusterMap *clustermap.Map, now time.Time, intervals In
 		return nil
 	}
 	nodeSeed := uint64(crc32.ChecksumIEEE([]byte(p.nodeID)))
-	if isDue := isPeriodDue(p.updateTime, now, intervals.Reconcile, nodeSeed); isDue || clusterMap != p.clusterMap {
+	// A draining node restores its trash, which may belong to partitions that it no longer holds.
+	isDrainScanDue := clusterMap.IsDraining(p.nodeID) && isPeriodDue(p.updateTime, now, handOffDelay, nodeSeed)
+	if isDue := isDrainScanDue || isPeriodDue(p.updateTime, now, intervals.Reconcile, nodeSeed); isDue || clusterMap != p.clusterMap {
 		obsolete = p.applyMap(clusterMap, isDue)
 	}
 	for _, state := range p.byUrgency {

@@ -156,6 +156,16 @@ func (s *Store) SetHistory(historyID string) error {
 	return s.restoreAllTrash()
 }
 
+// RestoreTrash makes every trashed block live.
+func (s *Store) RestoreTrash() error {
+	s.trashMark.mutex.Lock()
+	defer s.trashMark.mutex.Unlock()
+	if err := s.removeTrashMarkLocked(); err != nil {
+		return err
+	}
+	return s.restoreAllTrash()
+}
+
 func (s *Store) restoreAllTrash() error {
 	restoreEntry := func(found *index.Entry) {
 		s.trashMark.restorationCount.Add(1)

@@ -102,7 +102,7 @@ func (m *monitor) registerIndexMetrics(store *segment.Store) {
 	addCounter("tessera_storage_index_written_bytes_total", "Output of flushes and merges of the block index.", func(stats index.Stats) int64 { return stats.WrittenBytes })
 }
 
-func (m *monitor) fillNodeStats(nodeStats *control.NodeStats) {
+func (m *monitor) fillNodeStats(nodeStats *control.NodeStats, isDraining bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.store == nil {
@@ -113,6 +113,9 @@ func (m *monitor) fillNodeStats(nodeStats *control.NodeStats) {
 	stats := m.store.Stats()
 	nodeStats.UsedBytes, nodeStats.CapacityBytes = uint64(stats.DiskBytes), uint64(stats.DiskBytes+stats.AvailableBytes)
 	nodeStats.BlockCount, nodeStats.IsFull = uint64(stats.BlockCount), stats.IsFull
+	if isDraining { // The drain waits for the handoff of the trash.
+		nodeStats.BlockCount += uint64(stats.TrashedCount)
+	}
 	nodeStats.IsUnusable = errors.Is(stats.WriteError, datadir.ErrMoved)
 	if stats.WriteError != nil {
 		nodeStats.Alarms = append(nodeStats.Alarms, fmt.Sprintf("the latest disk write failed: %v", stats.WriteError))

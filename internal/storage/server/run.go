@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/diskhealth"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -37,7 +38,9 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	controlClient := agent.NewClient(runtime)
 	watchdog := diskhealth.NewWatchdog(runtime, controlClient)
 	status := newMonitor(runtime.Metrics)
-	controlClient.AddStatsSource(status.fillNodeStats)
+	controlClient.AddStatsSource(func(stats *control.NodeStats) {
+		status.fillNodeStats(stats, controlClient.Map().IsDraining(runtime.NodeID))
+	})
 	reportExistingSegments(runtime, controlClient)
 
 	holder := revocations.NewHolder(runtime, controlClient.Map)
