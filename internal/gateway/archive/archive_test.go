@@ -24,7 +24,7 @@ func TestArchiveHasTheMeasuredSizeAndTheAttributes(t *testing.T) {
 		{Name: "link", Kind: api.KindSymlink, Attributes: api.Attributes{Target: "é/run"}},
 	}
 	var output bytes.Buffer
-	writer := NewWriter(&output, entries, func(int) {})
+	writer := NewWriter(&output, entries, func(int) error { return nil })
 	_, err := writer.Write([]byte("ab"))
 	require.NoError(t, err)
 	require.ErrorContains(t, writer.Close(), "lacks 2 bytes")

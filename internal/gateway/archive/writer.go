@@ -76,8 +76,8 @@ func (e *Entry) newHeader() *zip.FileHeader {
 type Writer struct {
 	output  *zip.Writer
 	entries []Entry
-	// onEntry is called with the index of each entry before any of its bytes is written.
-	onEntry        func(index int)
+	// onEntry is called with the index of each entry before any of its bytes is written. Its error ends the archive.
+	onEntry        func(index int) error
 	skipsChecksums bool
 
 	nextIndex      int
@@ -87,7 +87,7 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer that calls onEntry with the index of each entry that it begins.
-func NewWriter(output io.Writer, entries []Entry, onEntry func(index int)) *Writer {
+func NewWriter(output io.Writer, entries []Entry, onEntry func(index int) error) *Writer {
 	return &Writer{output: zip.NewWriter(output), entries: entries, onEntry: onEntry}
 }
 
@@ -114,7 +114,9 @@ func (w *Writer) writeContent(data []byte) (int, error) {
 // advanceToContent writes entries up to the next one that lacks content, or to the end.
 func (w *Writer) advanceToContent() (err error) {
 	for ; err == nil && w.remainingBytes == 0 && w.nextIndex < len(w.entries); w.nextIndex++ {
-		w.onEntry(w.nextIndex)
+		if err := w.onEntry(w.nextIndex); err != nil {
+			return err
+		}
 		entry := &w.entries[w.nextIndex]
 		w.header, w.remainingBytes = entry.newHeader(), entry.Size
 		if w.content, err = w.output.CreateRaw(w.header); err == nil {
@@ -148,7 +150,7 @@ var placeholder [16 << 20]byte
 // MeasureSize returns the length of the archive of entries. It encodes one with placeholder content, which is not copied.
 func MeasureSize(entries []Entry) (int64, error) {
 	var counter byteCounter
-	writer := NewWriter(&counter, entries, func(int) {})
+	writer := NewWriter(&counter, entries, func(int) error { return nil })
 	writer.skipsChecksums = true
 	for index := range entries {
 		for remaining := entries[index].Size; remaining > 0; remaining -= int64(len(placeholder)) {

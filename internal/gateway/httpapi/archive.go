@@ -98,7 +98,7 @@ func (r *archiveRequest) serve(ctx context.Context) error {
 	}
 	access := newArchiveAccess(r)
 	buffered := bufio.NewWriterSize(response, progressChunkSize)
-	writer := archive.NewWriter(buffered, r.entries, access.recordEntry)
+	writer := archive.NewWriter(buffered, r.entries, func(index int) error { return access.beginEntry(ctx, index) })
 	writeBlock := func(_ block.Ref, data []byte) error {
 		_, err := writer.Write(data)
 		return err

@@ -34,7 +34,7 @@ func (h fileEndpoints) readRange(ctx context.Context, call *call) error {
 	if ctx, err = call.classifyDownload(ctx, int64(end-start)); err != nil {
 		return err
 	}
-	checkAccess := func(ctx context.Context) error { return h.checkFileAccess(ctx, call, parsed.selector) }
+	checkAccess := func(ctx context.Context) error { return h.checkContentAccess(ctx, call, parsed.selector) }
 	return call.streamBlocks(ctx, checkAccess, response.writeBlock, func(sink files.Sink) error {
 		return h.files.SendRange(ctx, call.newFileRequest(), content, response.selected.start, response.selected.end, sink)
 	})

@@ -80,7 +80,7 @@ func (h *Handler) serveFile(ctx context.Context, call *call, selector shard.Sele
 	if ctx, err = call.classifyDownload(ctx, response.selected.end-response.selected.start); err != nil {
 		return err
 	}
-	checkAccess := func(ctx context.Context) error { return h.checkFileAccess(ctx, call, opened) }
+	checkAccess := func(ctx context.Context) error { return h.checkContentAccess(ctx, call, opened) }
 	return call.streamBlocks(ctx, checkAccess, response.writeBlock, func(sink files.Sink) error {
 		return h.files.SendRange(ctx, call.newFileRequest(), content, response.selected.start, response.selected.end, sink)
 	})

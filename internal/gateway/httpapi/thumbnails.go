@@ -68,7 +68,7 @@ func (h fileEndpoints) renderThumbnail(ctx context.Context, call *call, file api
 	call.slot.Release()
 	call.slot = admission.Credit{}
 	checkAccess := func(ctx context.Context) error {
-		return h.checkFileAccess(ctx, call, shard.Selector{FileID: file.FileID, Seq: file.Revision})
+		return h.checkContentAccess(ctx, call, shard.Selector{FileID: file.FileID, Seq: file.Revision})
 	}
 	access := call.startDownloadAccess(ctx, checkAccess)
 	defer access.stop()

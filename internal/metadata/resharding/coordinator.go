@@ -70,6 +70,7 @@ type Coordinator struct {
 	// CountGroups returns the number of groups that the metadata nodes have, which may exceed that of a recovered map.
 	// absentNodeID names one of those nodes that has not answered, or is empty.
 	CountGroups func(ctx context.Context) (groupCount int, absentNodeID string)
+	Space       *SpaceGuard
 	IsLeader    func() bool
 	Logger      *slog.Logger
 
@@ -163,14 +164,20 @@ func (c *Coordinator) publishChildren(ctx context.Context, historyID string, par
 func (c *Coordinator) runSplit(ctx context.Context, split routing.Split) {
 	logger := c.Logger.With("split_id", split.ID, "parent_group", split.Parent+1, "child_group", split.Child+1)
 	childAnswerTime, warningTime := time.Now(), time.Now()
+	var spaceError error
+	var spaceCheckTime time.Time
 	for c.IsLeader() && slices.Contains(c.Control.Map().PendingSplits, split) {
 		timeout := getChildTimeout(c.Control.Map(), split)
 		if time.Since(childAnswerTime) > timeout/2 && c.probeChild(ctx, split) {
 			childAnswerTime = time.Now()
 		}
-		err := c.advanceSplit(ctx, split, time.Since(childAnswerTime) > timeout)
+		if current := c.Control.Map(); spaceError == nil && split.Child < current.ShardCount() && time.Since(spaceCheckTime) >= spaceCheckInterval {
+			spaceError = c.Space.checkSpace(ctx, split, current.Groups[split.Child+1].Voters, 0)
+			spaceCheckTime = time.Now()
+		}
+		err := c.advanceSplit(ctx, split, spaceError != nil || time.Since(childAnswerTime) > timeout)
 		if err == nil {
-			logger.Info("split ended", "is_abandoned", !slices.Contains(c.Control.Map().Splits, split))
+			logger.Info("split ended", "is_abandoned", !slices.Contains(c.Control.Map().Splits, split), "lack_of_space", spaceError)
 			return
 		}
 		if wait.Sleep(ctx, stepInterval) != nil {
@@ -202,12 +209,12 @@ func (c *Coordinator) probeChild(ctx context.Context, split routing.Split) bool 
 }
 
 // advanceSplit returns nil once it has removed split from the pending ones.
-func (c *Coordinator) advanceSplit(ctx context.Context, split routing.Split, isChildLost bool) error {
+func (c *Coordinator) advanceSplit(ctx context.Context, split routing.Split, shouldAbort bool) error {
 	current := c.Control.Map()
 	if !c.hasVerifiedRoutes(current) {
 		return errUnknownRoutes
 	}
-	status, isAborted, err := c.beginOrAbort(ctx, current, split, isChildLost)
+	status, isAborted, err := c.beginOrAbort(ctx, current, split, shouldAbort)
 	if err != nil {
 		return err
 	}
@@ -226,10 +233,10 @@ func (c *Coordinator) advanceSplit(ctx context.Context, split routing.Split, isC
 	return c.updateMap(ctx, current.HistoryID, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_FinishedSplitId{FinishedSplitId: split.ID}})
 }
 
-func (c *Coordinator) beginOrAbort(ctx context.Context, current *clustermap.Map, split routing.Split, isChildLost bool) (status *journalpb.SplitStatus, isAborted bool, err error) {
+func (c *Coordinator) beginOrAbort(ctx context.Context, current *clustermap.Map, split routing.Split, shouldAbort bool) (status *journalpb.SplitStatus, isAborted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if !isChildLost {
+	if !shouldAbort {
 		if status, err = c.Shards.BeginSplit(ctx, current.HistoryID, split); api.GetCode(err) != api.CodeInvalidState {
 			return status, false, err
 		}
@@ -251,6 +258,9 @@ func (c *Coordinator) StartSplit(ctx context.Context, requested routing.Split, c
 	} else if absentNodeID != "" {
 		return rpc.Errorf(rpc.Overloaded, "cannot split while metadata node %q is down, because it may hold a group that a "+
 			"forced recovery has lost; start that node, or remove it", absentNodeID)
+	}
+	if err := c.Space.checkStart(ctx, requested, slices.Concat(current.Groups[requested.Parent+1].Voters, childPlacement.GetVoters())); err != nil {
+		return err
 	}
 	update := &controlpb.MapUpdate_StartSplit{StartSplit: clustermap.EncodeSplit(requested)}
 	return c.updateMap(ctx, current.HistoryID, &controlpb.MapUpdate{Update: update, ChildPlacement: childPlacement}, events...)

@@ -28,12 +28,14 @@ func (s *server) newBalancerStatsSource(isExporting func() bool) func(*control.N
 func (s *server) runResharding(ctx context.Context, relay audit.Relay) {
 	coordinator := &resharding.Coordinator{
 		Control: s.controlClient, Shards: relay.Shards, FlushOutbox: relay.FlushOutbox, IsLeader: s.isControlLeader, Logger: s.runtime.Logger,
+		Space: &resharding.SpaceGuard{GetStatistics: relay.Shards.GetStatistics, ReadVolume: s.readVolume},
 		CountGroups: func(ctx context.Context) (int, string) {
 			survey := s.controlClient.RunSurvey(ctx)
 			return survey.CountGroupsInLineage(), survey.FindAbsentMetadataNode()
 		},
 	}
 	rpc.HandleUnary(s.runtime.Server, control.MethodIsolateNamespace, coordinator.IsolateNamespace)
+	rpc.HandleUnary(s.runtime.Server, methodGetVolume, s.getVolume)
 	s.balancer.Coordinator, s.balancer.Settings, s.balancer.GetStatistics = coordinator, s.runtime.Settings, relay.Shards.GetStatistics
 	s.balancer.ListReports = func(ctx context.Context) map[string]*controlpb.NodeReport {
 		reports, _ := s.controlService.ListNodeReports(ctx, nil) // Without reports no node is busy.
