@@ -28,6 +28,9 @@ func init() {
 			if version.Current < version.Target {
 				return errors.New("the cluster is at version " + formatClusterVersion(version))
 			}
+			if version.Current < api.LatestClusterVersion { // A gateway of an earlier release finalizes only its own version.
+				return fmt.Errorf("the cluster is at version %d, and the gateway that answered lacks version %d; upgrade every node first", version.Current, api.LatestClusterVersion)
+			}
 			return printResult(version, "The cluster is at version %d.", version.Current)
 		},
 	})

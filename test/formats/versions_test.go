@@ -42,7 +42,7 @@ func TestNewerFormatIsRefusedAndUnchanged(t *testing.T) {
 			command.Dir = cluster.Directory
 			result := testcluster.RunCommand(t, command)
 			require.Equal(t, 1, result.ExitCode, result.Stderr)
-			require.Regexp(t, `format (major )?version [2-6]`, result.Stderr)
+			require.Regexp(t, `format (major )?version [2-7]`, result.Stderr)
 			require.Equal(t, before, hashFiles(t, filepath.Dir(paths[0])))
 		})
 	}
@@ -106,7 +106,7 @@ func raiseJSONVersion(t *testing.T, path string) {
 		for name, value := range object {
 			object[name] = []any{value}
 		}
-		object["format_version"] = 6
+		object["format_version"] = 7
 	})
 }
 

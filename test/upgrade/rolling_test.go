@@ -218,11 +218,7 @@ func (f *fixture) rollForwardBackAndForward() {
 	stopAndCheckSaves, exchangeFiles := f.startSaves(), f.startPreviousClients()
 	f.runCommands(f.Gateways[0])
 	f.startNewHistory()
-	if result := f.RunCLI(f.AdminToken, "cluster", "finalize"); f.previousVersion == api.BaseClusterVersion {
-		require.Contains(t, result.Stderr, "upgrade every node")
-	} else { // A gateway of the previous release finalizes only its own version.
-		require.Contains(t, result.Stdout, fmt.Sprint("is at version ", f.previousVersion))
-	}
+	require.Contains(t, f.RunCLI(f.AdminToken, "cluster", "finalize").Stderr, "upgrade every node")
 
 	f.rollCluster(f.currentRelease)
 	require.Contains(t, f.RunCLI(f.AdminToken, "cluster", "status").Stdout, "wait for `tessera cluster finalize`")

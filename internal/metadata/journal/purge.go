@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -118,6 +119,10 @@ func (t *transaction) purgeFile(purge *journalpb.Purge) *refusal {
 
 // planPurge executes a purge and discards its writes.
 func planPurge(state *writeBuffer, query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	current := &view{state: state, namespace: query.Namespace, seq: currentSeq}
+	if !query.IsAdministrator {
+		return cmp.Or(current.authorizeQuery(query), newAdministratorRequired(query.User))
+	}
 	if query.Command.GetPurge() == nil || query.Command.Namespace != query.Namespace {
 		return newRefusal(api.CodeInvalidRequest, "the planned command is not a purge in the namespace of the query")
 	}
@@ -127,7 +132,6 @@ func planPurge(state *writeBuffer, query *journalpb.Query, answer *journalpb.Ans
 		return result.Refusal
 	}
 	state.discardWrites()
-	current := &view{state: state, namespace: query.Namespace, seq: currentSeq}
 	if reason := current.loadHead(); reason != nil {
 		return reason
 	}

@@ -71,4 +71,6 @@ func TestVersionsOfAFileWhoseLastOneIsLostAreNotListed(t *testing.T) {
 	lost := &journalpb.RecordLostBlocks{Lost: block.New([]byte("damaged")).AppendPacked(nil)}
 	require.Nil(t, f.applyCommands(&journalpb.Command{Action: &journalpb.Command_RecordLostBlocks{RecordLostBlocks: lost}})[0].Refusal)
 	require.Equal(t, []uint64{3}, f.listSupersededRevisions(t))
+	f.requireCommit(t, newSaveOperation("damaged", 2, "hidden"), &operation{Op: string(api.OpDelete), Path: "damaged", BaseRevision: 2})
+	require.Equal(t, []uint64{3}, f.listSupersededRevisions(t))
 }

@@ -71,7 +71,7 @@ func (v *view) listSuperseded(query *journalpb.Query, answer *journalpb.Answer) 
 		}
 		if file == nil || file.FileId != first.FileId {
 			file = v.findLastState(first.FileId)
-			isLastVersionLost = mayHaveLostBlocks && file.isWithin(selectedID) && v.hasLostBlock(file.node)
+			isLastVersionLost = mayHaveLostBlocks && file.isWithin(selectedID) && rules.isLastVersionLost(file.node)
 		}
 		if file.isWithin(selectedID) && !isLastVersionLost && rules.findPurgeableRevisions(first) != nil {
 			first.Name, first.ParentId, first.Blocks, first.ContentId = file.Name, file.ParentId, nil, nil

@@ -127,6 +127,20 @@ func (r *supersessionRules) belongsToConflict(revision *node) bool {
 	return false
 }
 
+// isLastVersionLost examines the last version that a seq shows of the file whose last revision is last. That may be a deletion.
+func (r *supersessionRules) isLastVersionLost(last *node) bool {
+	if r.isSuccessor(last) {
+		return r.hasLostBlock(last)
+	}
+	lower, upper := newKey(prefixOldNode, r.namespace, last.FileId), newKey(prefixOldNode, r.namespace, last.FileId+1)
+	for _, earlier := range decodeRecords[node](r.state.ScanReverse(lower, upper)) {
+		if r.isSuccessor(earlier) {
+			return r.hasLostBlock(earlier)
+		}
+	}
+	return false
+}
+
 // hasLostBlock reports whether the shard lists a block of revision as lost.
 func (v *view) hasLostBlock(revision *node) bool {
 	for _, ref := range v.iterateBlocks(revision, 0) {

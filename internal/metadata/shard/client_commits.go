@@ -162,7 +162,9 @@ func (c *Client) PlanPurge(ctx context.Context, scope Scope, path string, fileID
 	if err := api.CheckClusterVersion(c.GetClusterVersion(), api.PurgeTargetClusterVersion, "the lookup of a purge's target"); err != nil {
 		return api.PurgeTarget{}, err
 	}
-	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_PLAN_PURGE, Command: newPurgeCommand(scope, "", path, fileID)})
+	command := newPurgeCommand(scope, "", path, fileID)
+	scope.IsAdministrator = true // The caller has checked that, as for Purge.
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_PLAN_PURGE, Command: command})
 	if err != nil {
 		return api.PurgeTarget{}, err
 	}
