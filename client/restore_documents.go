@@ -50,6 +50,9 @@ func (g *documentGrouper) addChange(change RestoreChange) error {
 		return err
 	}
 	if documentPath == "" {
+		if err := g.releaseDeletion(foldedPath); err != nil {
+			return err
+		}
 		return g.visit(documentChanges{change})
 	}
 	index := slices.IndexFunc(g.open, func(document *openDocument) bool { return document.path == documentPath })
@@ -70,6 +73,18 @@ func (g *documentGrouper) addChange(change RestoreChange) error {
 		document.changes[0].isInOversizedPackage = true
 		if err := g.visit(document.changes[:1]); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// releaseDeletion visits the waiting deletion at foldedPath, if there is one, because a directory takes that path next.
+func (g *documentGrouper) releaseDeletion(foldedPath string) error {
+	for _, document := range g.open {
+		if last := len(document.changes) - 1; last >= 0 && document.changes[last].Action == RestoreDelete && api.FoldName(document.changes[last].Path) == foldedPath {
+			deletion := document.changes[last]
+			document.changes = document.changes[:last]
+			return g.visit(documentChanges{deletion})
 		}
 	}
 	return nil

@@ -41,11 +41,18 @@ Repeat an interrupted command to complete it. If --time was a duration, pass the
 		ctx, seq := showTreeProgress(command.Context(), "restoring"), job.GetPastSeq()
 		_, durationError := parseDuration(timeText)
 		isRelative := durationError == nil && !isDryRun
+		// A restore that ends before it has changed anything leaves no record of its own.
+		isUnstarted := isRelative && !hasRestoreRecord(target)
 		if isRelative {
 			if err := recordRestore(target, timeText, seq); err != nil {
 				return err
 			}
 		}
+		defer func() {
+			if isUnstarted {
+				removeRestoreRecord(target)
+			}
+		}()
 		var result client.RestoreResult
 		if isLimited := command.Flags().Changed("device"); isDryRun || isLimited {
 			var plan *client.RestorePlan
@@ -62,7 +69,7 @@ Repeat an interrupted command to complete it. If --time was a duration, pass the
 		} else {
 			result, err = job.Run(ctx)
 		}
-		if err != nil && isRelative {
+		if isUnstarted = isUnstarted && result.OperationCount == 0 && isRefusal(err); err != nil && isRelative && !isUnstarted {
 			return fmt.Errorf("%w\nTo repeat it, pass --revision %d in place of --time", err, seq)
 		} else if err != nil {
 			return explainNotDeleted(err)

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 
@@ -23,6 +25,19 @@ func getRestoreRecordPath(target remote) (string, error) {
 	cache, err := os.UserCacheDir()
 	hash := block.Sum(fmt.Appendf(nil, "%s/%s/%s", target.namespace.HistoryID, target.namespace.ID, api.FoldName(target.path)))
 	return filepath.Join(cache, "tessera", "restores", fmt.Sprintf("%x.json", hash[:12])), err
+}
+
+// hasRestoreRecord reports whether an earlier restore of target is incomplete.
+func hasRestoreRecord(target remote) bool {
+	recordPath, _ := getRestoreRecordPath(target) // Without a cache directory, nothing is recorded.
+	_, err := os.Stat(recordPath)
+	return err == nil
+}
+
+// isRefusal reports whether err shows that the server has not applied the request.
+func isRefusal(err error) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isProblem && problem.Status < http.StatusInternalServerError
 }
 
 // recordRestore precedes the first commit of a restore to seq. It fails if an incomplete restore has taken timeText for another seq.

@@ -46,10 +46,27 @@ func TestFileCommandsKeepOneState(t *testing.T) {
 			ana.syncScript("echo r2 > cut")
 			ana.runCLI(0, "restore", ana.formatRemote("cut"), "--time", "0s")
 		},
+		"refused restore does not block its duration": func(t *testing.T, ana, ben *device) {
+			ana.syncScript("echo r1 > cut")
+			ana.runCLI(1, "restore", ana.formatRemote("cut"), "--time", "0s", "--device", "mistyped")
+			ben.syncScript("echo r1 > other")
+			require.Contains(t, ana.runCLI(0, "restore", ana.formatRemote("cut"), "--time", "0s"), "Restored")
+		},
+		"restore returns a directory whose name a file of a group has taken": func(t *testing.T, ana, _ *device) {
+			ana.syncScript("mkdir -p job/travel; echo r1 > job/travel/ticket; echo r1 > job/travel-journal")
+			pastSeq := ana.getSeq()
+			ana.syncScript("cd job; rm -r travel; echo r2 > travel; echo r2 > travel-journal")
+			ana.runCLI(0, "restore", ana.formatRemote("job"), "--revision", fmt.Sprint(pastSeq))
+			require.True(t, ana.hasRemoteEntry("job/travel/ticket"))
+		},
 		"download does not mix a package or a database": func(t *testing.T, ana, ben *device) {
-			ana.syncScript("mkdir talk.key data; echo r1 > talk.key/old; echo r1 > data/catalog.db")
+			ana.syncScript(`mkdir talk.key data; echo r1 > talk.key/old; printf 'SQLite format 3\0 pages' > data/catalog.db; echo text > data/notes`)
 			pastSeq, talk, data := ana.getSeq(), filepath.Join(ben.root, "talk"), filepath.Join(ben.root, "data")
 			ben.runCLI(0, "get", "-r", ben.formatRemote("talk.key"), talk)
+			ben.runCLI(0, "get", "-r", ben.formatRemote("data"), data)
+			ben.runShell(": > data/catalog.db-wal; echo text > data/notes-journal")
+			ben.runCLI(0, "get", "-r", ben.formatRemote("data"), data)
+			ben.runShell("rm data/catalog.db-wal")
 			ana.syncScript("rm talk.key/old; echo r2 > talk.key/new; echo r2 > data/catalog.db-wal")
 			require.Contains(t, ben.runCLI(1, "get", "-r", ben.formatRemote("talk.key"), talk), "another version")
 			ben.runCLI(0, "get", "-r", ben.formatRemote("data"), data)

@@ -92,12 +92,12 @@ func (r *run) recordOutcome(current entry, isCreated bool, err error) error {
 	return nil
 }
 
-// adoptExistingEntry returns the error of compareEntry or checkCompanions. An equal file gets the attributes of current.
+// adoptExistingEntry returns the error of compareEntry or checkLogs. An equal file gets the attributes of current.
 func (r *run) adoptExistingEntry(ctx context.Context, current entry, info localfs.Info) error {
 	if err := r.compareEntry(ctx, current, info); err != nil || current.Kind != api.KindFile {
 		return err
 	}
-	if err := r.checkCompanions(ctx, current); err != nil {
+	if err := r.checkLogs(ctx, current); err != nil {
 		return err
 	}
 	modifiedTime := localfs.ConvertTime(current.GetModifiedTime())

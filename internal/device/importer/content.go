@@ -142,7 +142,7 @@ func computeChecksum(ctx context.Context, source io.ReaderAt, size int64) ([]byt
 }
 
 // compareMember reports whether entry, which may be zero, has the bytes of current. Times and modes do not count.
-// It uploads the blocks of an equal entry that the server has lost.
+// It uploads an equal file again if the destination has lost blocks.
 func (r *run) compareMember(ctx context.Context, current *member, entry api.FileInfo) (isEqual bool, err error) {
 	switch {
 	case !current.mayEqual(entry):
@@ -159,8 +159,8 @@ func (r *run) compareMember(ctx context.Context, current *member, entry api.File
 		if err == nil {
 			isEqual, err = list.Matches(ctx, io.NewSectionReader(source, 0, current.info.Size))
 		}
-		if err == nil && isEqual {
-			err = r.uploadLostBlocks(ctx, entry, list, source)
+		if err == nil && isEqual && r.hasLosses && !r.IsDryRun {
+			err = r.uploadAllBlocks(ctx, list, source)
 		}
 		return err
 	})

@@ -89,8 +89,8 @@ type run struct {
 	startSeq api.Seq
 	rules    ignore.Rules
 	ledger   *ledger
-	// lostRanges is the result of listLostRanges at the start.
-	lostRanges map[api.FileID][]api.LostRange
+	// hasLosses is the result of findLosses at the start.
+	hasLosses bool
 	// largeFileSlots has an element for each large file that is being read.
 	largeFileSlots chan struct{}
 
@@ -152,7 +152,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if r.lostRanges, err = r.listLostRanges(ctx); err != nil {
+	if r.hasLosses, err = r.findLosses(ctx); err != nil {
 		return err
 	}
 	r.ledger, err = openLedger(r.LedgerDirectory, r.historyID, r.Namespace, r.IsUpdate)

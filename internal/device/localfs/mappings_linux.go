@@ -21,9 +21,12 @@ func lacksWriteback(volume unix.Statfs_t) bool {
 // a lease, and on overlayfs, which grants a lease while a mapping holds only the upper file.
 func (f linuxFile) MayHaveHiddenWriter() bool {
 	var stat unix.Stat_t
-	var volume unix.Statfs_t
-	return userID != 0 && unix.Fstat(f.descriptor, &stat) == nil && int(stat.Uid) != userID ||
-		unix.Fstatfs(f.descriptor, &volume) == nil && volume.Type == unix.OVERLAYFS_SUPER_MAGIC
+	return userID != 0 && unix.Fstat(f.descriptor, &stat) == nil && int(stat.Uid) != userID || f.isOnOverlay()
+}
+
+func (f linuxFile) isOnOverlay() bool {
+	_, isOverlay := isLocalVolume(f.descriptor)
+	return isOverlay
 }
 
 var userID = os.Geteuid()
@@ -32,8 +35,8 @@ func (f linuxFile) KeepAccessTime() {
 	_, _ = unix.FcntlInt(uintptr(f.descriptor), unix.F_SETFL, unix.O_NOATIME) // It needs ownership of the file.
 }
 
-// MayBeCached is false only if cachestat, of Linux 6.5, finds no page.
+// MayBeCached is false only if cachestat, of Linux 6.5, finds no page. On overlayfs it does not count those of the upper file.
 func (f linuxFile) MayBeCached() bool {
 	var stat unix.Cachestat_t
-	return unix.Cachestat(uint(f.descriptor), &unix.CachestatRange{}, &stat, 0) != nil || stat.Cache > 0
+	return unix.Cachestat(uint(f.descriptor), &unix.CachestatRange{}, &stat, 0) != nil || stat.Cache > 0 || f.isOnOverlay()
 }

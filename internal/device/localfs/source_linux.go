@@ -19,8 +19,8 @@ func probeMappedWrites(file SourceFile) (needsWriteback, needsChecksum bool) {
 	}
 	// The kernel refuses a read lease while the file is open for writing, which a writable mapping implies.
 	if _, err := unix.FcntlInt(uintptr(opened.descriptor), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
-		return true, false
+		return true, opened.isOnOverlay() // Its upper directory may be on tmpfs.
 	}
 	_, _ = unix.FcntlInt(uintptr(opened.descriptor), unix.F_SETLEASE, unix.F_UNLCK) // Closing the file also releases it.
-	return opened.MayHaveHiddenWriter(), false
+	return opened.MayHaveHiddenWriter(), isMappedOnOverlay(opened.descriptor)
 }
