@@ -7,3 +7,11 @@ The command now refuses, before it changes anything, if a reachable node has app
 The check is conservative, because no log can be applied without a quorum: it also refuses if the split is in an unapplied part of a surviving log, and the flag then loses nothing. It sees nothing if no survivor has applied any map, or if the child's nodes have restarted before they stored any applied entry. The help text covers those cases.
 
 Adopting the child would lose less. It needs the child's voters and range in the recovered map, and a rule that tells it from a child that an earlier recovery gave up. That was not built.
+
+## An attempt at the adoption
+
+It was written later, and did not land, because its test never reached the recovery: with nine metadata nodes, the child did not move to nodes without another group within 3 minutes. The code itself never ran.
+
+The design was this. Between the recovery of the control group and the change of the history, the coordinator asks the leader of each unrouted group for its origin, in the history of the recovered map, and publishes the split of each active one whose ID exceeds that map's version. The parent then applies the cut, as it does for any route that it has lost. A child's record does not name its parent, and the first ID of a range need not belong to it, so the parent is found through the route of a namespace that the child holds. The list ends at the first group that does not answer, which may be the parent of a later one.
+
+Reading also showed a third gap of the refusal: its survey starts from the coordinating node's cached map, which may have the split although no surviving replica does.

@@ -46,6 +46,8 @@ func (w *fixtureWriter) writeCollaborationRecords(name string) {
 	team.writeGroups()
 	team.writeRestrictedLinks()
 	team.writeWebDAVState()
+	team.writeFailedUpload()
+	team.writePageUnderAQuota()
 	team.writeSCIMResources()
 	team.writeAnnouncement()
 	team.writeQuotaAndSupersededPurge()

@@ -42,7 +42,8 @@ var shapesByFixture = map[string][]string{
 	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesBeforeVersion4, []string{"ticket-keys keys"}),
 	"version-3.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesBeforeVersion4),
 	"version-4.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesBeforeVersion4),
-	"version-5.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesOfVersion4),
+	"version-5.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesOfVersion4, prefixWords("file ", "identity+4+* gateways.json")),
+	"version-6.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesOfVersion4, shapesOfVersion5),
 }
 
 // From version 4 a leader finishes a pending purge at once, and a client keeps no versions by path.
@@ -177,6 +178,7 @@ func (s shapeSet) addTables(t *testing.T, directory string) map[uint32]uint64 {
 		switch key[0] {
 		case 'A':
 			s.addFields(t, "ShardState.", value, &shardState)
+			s.addIf(shardState.SplitStatus.GetOrigin().GetDigest() != 0, "digest of an import")
 		case 'B':
 			s.addFields(t, "Head.", value, new(journalpb.Head))
 		case 'D':

@@ -54,7 +54,7 @@ func (s shapeSet) addNodeFiles(t *testing.T, directory string) {
 	}
 	for _, pattern := range []string{
 		"disk+*", "scrub.json", "segments/index.manifest", "segments/*.run", "state/log-archive/*.entries", "revocations", "segments/trash+*",
-		"identity+4+*", "gateways.json", "map-floor.json",
+		"identity+4+*", "identity+5+*", "gateways.json", "map-floor.json",
 	} {
 		s.addIf(hasMatch("nodes/*/"+pattern), "file "+pattern)
 	}

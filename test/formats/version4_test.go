@@ -19,7 +19,7 @@ var shapesOfVersion4 = slices.Concat(
 	prefixWords("backup key ", keyKindsOfVersion4),
 	prefixWords("client key ", "x"),
 	prefixWords("ShardState.", "is_migrated history_count"),
-	prefixWords("file ", "identity+4+* gateways.json map-floor.json"),
+	[]string{"file map-floor.json"},
 	[]string{"Head.history_number", "change of file: resolve", "unapplied operation with a mark", "unapplied shard command: raise_account_version"},
 	[]string{"unapplied control command: copied_grants", "revocations of a storage node", "trash log", "record with a piece table", "split shard"},
 	collaborationShapes,

@@ -137,7 +137,9 @@ func (w *fixtureWriter) writeSyncedDirectory() {
 	first := home.writeFile("job/cut.mov", 0, 3*blockSize)
 	home.writeFile("excluded/small", 0, 10)
 	home.applyOperations(api.Operation{Op: api.OpSymlink, Path: "excluded/link", Attributes: api.Attributes{Target: "small"}})
+	home.writeFile("deselected/kept on disk", 0, 10)
 	runCLI(t, w.Cluster, "sync", "admin", root, "--once", "--exclude", "excluded")
+	runCLI(t, w.Cluster, "sync", "admin", root, "--once", "--exclude", "excluded", "--exclude", "deselected")
 
 	runCLI(t, w.Cluster, "cluster", "backup", filepath.Join(w.Directory, backupName))
 	home.writeFile("lost", 0, 10)
