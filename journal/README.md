@@ -107,6 +107,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Strict input, and the cost of a refused request](strict-input.md)
 - [Groups, expiry and limited tokens](groups.md)
 - [Revocations that outlast a restore](revocation-outbox.md)
+- [Late requests](late-requests.md)
 
 ## Backups and upgrades
 
@@ -135,6 +136,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Transfers through a proxy that buffers](buffering-proxies.md)
 - [A running sync adopts a new login](login-reload.md)
 - [One background service, and engines that come and go](background-service.md)
+- [Deleting a colleague's file through WebDAV](webdav-deletions.md)
+- [WebDAV requests that arrive late](webdav-late-requests.md)
 
 ## Sync
 
@@ -162,6 +165,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sync: a scan applied the exclusion of another directory](sync-exclusion-in-a-swap.md)
 - [Sync: three faults around moves](sync-moves-in-the-simulation.md)
 - [Sync: a panic, a missed chmod and a forgotten stale save](sync-races-in-the-simulation.md)
+- [Selection as a transaction](selection-transaction.md)
+- [Two copies of a project on one computer](second-copies.md)
 
 ## The mount
 
