@@ -34,14 +34,14 @@ func (d *drive) adjustBallast() {
 	}
 }
 
-// needsSpace reports whether an engine cannot write its state, or has files to evict and the connection that this needs.
+// needsSpace reports whether an engine cannot write its state, or is evicting.
 func (d *drive) needsSpace() bool {
 	for _, candidate := range d.catalog.getNamespaces() {
 		if candidate.GetStallError() != nil {
 			return true
 		}
 	}
-	return d.budget.GetUsedBytes() > d.budget.GetLimitBytes() && d.catalog.memberships.GetError() == nil
+	return d.budget.IsEvicting()
 }
 
 func allocateFile(path string, size int64) error {

@@ -84,6 +84,7 @@ func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error
 	defer manager.SetPathMapper(d.mapPath)()
 	d.filesystem = fusefs.New(d.catalog, d.cache, d.stateDirectory, d.logger)
 	if err = d.catalog.loadNamespaces(); err == nil {
+		d.adjustBallast()
 		tasks.Go(func() {
 			for wait.Sleep(ctx, budgetInterval) == nil {
 				d.adjustCacheSize()

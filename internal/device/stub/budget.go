@@ -31,6 +31,8 @@ func (r Rank) IsBefore(other Rank) bool {
 
 // Share is the part of a Budget that one directory uses.
 type Share struct {
+	// IsEvicting means that the engine has selected files, which ByteCount omits, and is writing their stubs.
+	IsEvicting bool `json:"-"`
 	// ByteCount is the size of its complete files that are in sync and not pinned, apart from those being evicted.
 	ByteCount int64 `json:"byte_count"`
 	// Next is the rank of the file that it would evict next, or nil if it cannot evict one now.
@@ -88,6 +90,18 @@ func (b *Budget) GetUsedBytes() int64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.usedBytes
+}
+
+// IsEvicting reports whether any share has Share.IsEvicting.
+func (b *Budget) IsEvicting() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, current := range b.accounts {
+		if current.IsEvicting {
+			return true
+		}
+	}
+	return false
 }
 
 // GetShareBytes returns the Share.ByteCount of namespace.

@@ -153,7 +153,7 @@ func (p *Policy) selectEvictions() {
 }
 
 func (p *Policy) describeShare(wake func()) stub.Share {
-	share := stub.Share{ByteCount: p.evictions.byteCount, Wake: wake}
+	share := stub.Share{ByteCount: p.evictions.byteCount, IsEvicting: len(p.evictions.selected) > 0, Wake: wake}
 	if len(p.evictions.candidates) > 0 {
 		share.Next = new(p.evictions.candidates[0].rank)
 	}
