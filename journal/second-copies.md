@@ -19,3 +19,6 @@ Lock files, database logs and the deletions within a save are exempt, because ap
 So a copy and a deletion between them, as by `mv` across volumes, deletes the file, which the guess used to prevent. It stays in the history.
 
 **Removed.** The request `find_overwrites`, the flag `Overwritten`, whose bit stays reserved, and the times of canceled deletions.
+
+**Wrong guesses.** An independent test found three regressions in the first version. The link ended by itself when its directory was absent or partly selected, which hid unsent saves (X581) and made stale saves silent (X580), so now only the user ends it.
+Equal sizes and mtimes made files of disjoint subdirectories count as counterparts (X582), so that evidence now applies only to directories that sync the same entries.

@@ -106,6 +106,12 @@ func testSyncedProjectIsASymlink(t *testing.T, ana, ben *device) {
 	requireSymlink()
 	require.Contains(t, ana.runCLI(0, "status", ana.mountpoint), "tessera sync is not running")
 	require.NoError(t, os.RemoveAll(synced.path))
+	ana.stopDrive()
+	ana.startDrive()
+	requireSymlink() // X581: the directory may be on a disk that is unplugged.
+	ana.stopDrive()
+	require.NoError(t, os.Remove(filepath.Join(ana.cacheDirectory, "tessera-drive", "links", ana.namespace.String())))
+	ana.startDrive()
 	testcluster.WaitUntil(t, "the project is on the drive", func() bool {
 		content, _ := os.ReadFile(ana.getPath("saved"))
 		return string(content) == "saved"

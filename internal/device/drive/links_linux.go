@@ -19,7 +19,7 @@ import (
 )
 
 // A project that this user syncs whole, and has never opened on the drive, is a symlink to that directory, so that the computer has one copy.
-// The link outlasts a stop of that client: a path that alternated between two engines would hide stale saves from both. See journal/second-copies.md.
+// The link outlasts a stop of that client, a selection and the absence of the directory: a path that alternated between two engines would hide stale saves from both. See journal/second-copies.md.
 
 const (
 	linksName = "links"
@@ -72,7 +72,9 @@ func (t *linkTable) updateTargets() {
 	for _, entry := range entries {
 		linkPath := filepath.Join(directory, entry.Name())
 		target, err := os.Readlink(linkPath)
-		if id, isWhole := readWholeNamespace(target); err == nil && isWhole && id.String() == entry.Name() {
+		id, parseErr := api.ParseNamespaceID(entry.Name())
+		// A directory that is absent or partly selected may still have unsent saves, and knows what applications have loaded.
+		if binding, bindingErr := syncer.ReadBinding(target); err == nil && parseErr == nil && (bindingErr != nil || binding.Namespace == id) {
 			targets[id] = target
 		} else {
 			_ = os.Remove(linkPath) // The next update ignores it too.
@@ -102,7 +104,7 @@ func (t *linkTable) isOwnUser(user string) bool {
 }
 
 // getLinkedStatus returns the status of the synced directory at target, as that of a project of the drive.
-func getLinkedStatus(ctx context.Context, target string, request ipc.Request) status.Report {
+func getLinkedStatus(ctx context.Context, linkPath, target string, request ipc.Request) status.Report {
 	err := ipc.ErrNotRunning
 	var report status.Report
 	if request != ipc.GetStatus {
@@ -111,7 +113,7 @@ func getLinkedStatus(ctx context.Context, target string, request ipc.Request) st
 		report, err = syncer.GetStatus(ctx, target)
 	}
 	if err != nil {
-		return status.Report{IsRunning: true, State: status.Paused, Reason: fmt.Sprintf("is a symlink to the synced directory %s: %v", target, err)}
+		return status.Report{IsRunning: true, State: status.Paused, Reason: fmt.Sprintf("is a symlink to the synced directory %s: %v; to end that, close its files, stop the drive and delete %s", target, err, linkPath)}
 	}
 	return report
 }

@@ -77,7 +77,7 @@ func (d *drive) getStatus(ctx context.Context, request ipc.Request) status.Repor
 
 func (n *namespace) sendRequest(ctx context.Context, request ipc.Request) status.Report {
 	if target := n.FindLinkTarget(ctx); target != "" {
-		return getLinkedStatus(ctx, target, request)
+		return getLinkedStatus(ctx, filepath.Join(n.drive.stateDirectory, linksName, n.id.String()), target, request)
 	} else if n.volume.FlushScans(); request != ipc.GetStatus {
 		return n.handle.SendRequest(request)
 	}

@@ -181,7 +181,7 @@ func (s *destinationSearch) searchDirectory(ctx context.Context, other *otherDir
 		for _, departure := range s.departuresByName[info.Name] {
 			switch {
 			case info.Kind == localfs.KindDirectory || !departure.IsUserData || other.isIgnored(entryPath, info):
-			case isOwnCopy && s.isCounterpart(departure, other, entryPath, info):
+			case isOwnCopy && s.isCounterpart(departure, other, entryPath, info, isReplica):
 				s.addArrival(departure, arrival{other.path, entryPath, true}, false)
 			case !isReplica && !departure.WasPresentAfter(info.ChangeTime) && !other.isCommitted(ctx, entryPath, info, true):
 				s.addArrival(departure, found, other.isPending(entryPath, info)) // A save before or after the move has changed its size, mtime or inode.
@@ -190,8 +190,8 @@ func (s *destinationSearch) searchDirectory(ctx context.Context, other *otherDir
 	})
 }
 
-// isCounterpart reports whether info, which has the name of departure, is that file in another copy. That copy may lack the rename of an ancestor.
-func (s *destinationSearch) isCounterpart(departure scanner.Departure, other *otherDirectory, entryPath string, info localfs.Info) bool {
+// isCounterpart reports whether info, which has the name of departure, is that file in another copy. A replica may lack the rename of an ancestor.
+func (s *destinationSearch) isCounterpart(departure scanner.Departure, other *otherDirectory, entryPath string, info localfs.Info, isReplica bool) bool {
 	return path.Join(other.getRootPath(other.findRemoteRoot()), entryPath) == path.Join(s.findSourceRoot(), departure.Path) ||
-		slices.Contains(departure.Stamp.ListRoundings(), scanner.Stamp{Size: info.Size, ModifiedTime: info.ModifiedTime})
+		isReplica && slices.Contains(departure.Stamp.ListRoundings(), scanner.Stamp{Size: info.Size, ModifiedTime: info.ModifiedTime})
 }
