@@ -15,3 +15,5 @@ It was written later, and did not land, because its test never reached the recov
 The design was this. Between the recovery of the control group and the change of the history, the coordinator asks the leader of each unrouted group for its origin, in the history of the recovered map, and publishes the split of each active one whose ID exceeds that map's version. The parent then applies the cut, as it does for any route that it has lost. A child's record does not name its parent, and the first ID of a range need not belong to it, so the parent is found through the route of a namespace that the child holds. The list ends at the first group that does not answer, which may be the parent of a later one.
 
 Reading also showed a third gap of the refusal: its survey starts from the coordinating node's cached map, which may have the split although no surviving replica does.
+
+**A later attempt.** The adoption of a healthy child by the recovery was written, but the set-up of its test timed out on an overloaded machine, so the code never ran and was not kept. By reading, the refusal also misses a split if the coordinating node has cached a later map than the survivors.
