@@ -67,6 +67,7 @@ func testMemberRemovalForms(t *testing.T, p *provisioner) {
 		{"PUT", formatSCIMResource("Group", `"displayName": "Sound", "members": null`), 200, nil},
 		{"PUT", formatSCIMResource("Group", `"displayName": "Sound", "members": ["MIA", "NOA"]`), 400, []string{mia, noa}},
 		{"PATCH", formatSCIMPatch(`{"op": "replace", "path": "members"}`), 400, []string{mia, noa}},
+		{"PATCH", formatSCIMPatch(`{"op": "remove", "path": "members"}, {"op": "add", "path": "members", "value": ["MIA", "NOA"]}`), 400, []string{mia, noa}},
 	} {
 		p.patchResource(204, path, ids.Replace(`{"op": "add", "path": "members", "value": [{"value": "MIA"}, {"value": "NOA"}]}`))
 		p.requireStatus(step.expectedStatus, step.method, path, ids.Replace(step.body))

@@ -40,4 +40,11 @@ func TestLinkNeverServesAnUnresolvedConflictCopy(t *testing.T) {
 	requireListing("roads.shp")
 	owner.commit(prefix, object{"op": "move", "path": "job/copy.shp", "destination": "job/kept/copy.shp", "base_revision": 2}).requireStatus(200)
 	owner.send("GET", url+"/content?path=kept/copy.shp", nil).requireStatus(200)
+
+	// A copy that moves together with its original is not kept.
+	brief := owner.createFile(prefix, "job/brief.txt", "original")
+	briefDraft := owner.createFile(prefix, fmt.Sprint("job/draft.txt?conflict_of=", brief["file_id"]), "draft")
+	owner.commit(prefix, object{"op": "move", "path": "job/brief.txt", "destination": "job/kept/brief.txt", "base_revision": brief["revision"]}).requireStatus(200)
+	owner.commit(prefix, object{"op": "move", "path": "job/draft.txt", "destination": "job/kept/draft.txt", "base_revision": briefDraft["revision"]}).requireStatus(200)
+	owner.send("GET", url+"/content?path=kept/draft.txt", nil).requireStatus(404)
 }

@@ -92,25 +92,25 @@ func (h *Handler) checkEntryIsListed(ctx context.Context, call *sharedCall) erro
 	return nil
 }
 
-// readLastName returns the name that an entry has, or had when it was deleted. It is empty for a purged entry.
-func (p *sharedPage) readLastName(ctx context.Context, fileID api.FileID) (string, error) {
+// readLastState returns an entry as it is, or as it was when it was deleted. It is zero for a purged entry.
+func (p *sharedPage) readLastState(ctx context.Context, fileID api.FileID) (api.FileInfo, error) {
 	history, err := p.shards.ListHistory(ctx, p.call.scope, shard.Selector{FileID: fileID}, shard.Pagination{Limit: 1})
 	if code := api.GetCode(err); code == api.CodeNotFound || code == api.CodePurged {
-		return "", nil
+		return api.FileInfo{}, nil
 	} else if err != nil || len(history.Files) == 0 {
-		return "", err
+		return api.FileInfo{}, err
 	}
-	return path.Base(history.Files[0].Path), nil
+	return history.Files[0], nil
 }
 
-// isOmittedCopy reports whether entry is a conflict copy that nobody has kept, by renaming or moving it, wherever its original is.
+// isOmittedCopy reports whether entry is a conflict copy that nobody has kept, by renaming it or moving it away from its original.
 // A copy with the name of its original, such as an edit of a deleted file, is the only version of that name, and is listed.
 func (p *sharedPage) isOmittedCopy(ctx context.Context, entry api.FileInfo) (bool, error) {
 	if entry.ConflictOf == 0 || entry.ConflictOf == entry.FileID {
 		return false, nil
 	}
-	originalName, err := p.readLastName(ctx, entry.ConflictOf)
-	if err != nil || api.FoldName(originalName) == api.FoldName(path.Base(entry.Path)) {
+	original, err := p.readLastState(ctx, entry.ConflictOf)
+	if err != nil || api.FoldName(path.Base(original.Path)) == api.FoldName(path.Base(entry.Path)) {
 		return false, err
 	}
 	history, err := p.shards.ListHistory(ctx, p.call.scope, shard.Selector{FileID: entry.FileID}, shard.Pagination{Limit: maxConflictRevisions})
@@ -121,7 +121,7 @@ func (p *sharedPage) isOmittedCopy(ctx context.Context, entry api.FileInfo) (boo
 		history.Files, history.NextPageToken = history.Files[:unmarkedIndex], ""
 	}
 	wasMoved := slices.ContainsFunc(history.Files, func(past api.FileInfo) bool {
-		return path.Base(past.Path) != path.Base(entry.Path) || past.ParentID != entry.ParentID
+		return path.Base(past.Path) != path.Base(entry.Path) || past.ParentID != entry.ParentID && original.ParentID != entry.ParentID
 	})
 	return !wasMoved && history.NextPageToken == "", err
 }

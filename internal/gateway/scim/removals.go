@@ -24,7 +24,10 @@ func (r *Request) applyRemovals(ctx context.Context, resourcePath string, steps 
 	if id, isGroup := strings.CutPrefix(resourcePath, "/Groups/"); isGroup {
 		var change groupChange
 		for _, step := range operations {
-			_ = change.addOperation(step) // The request is refused already.
+			// An invalid addition may have been meant to keep members that an earlier step removes.
+			if change.addOperation(step) != nil && !step.isRemoval() {
+				change.removesOthers = false
+			}
 		}
 		_, err := groupStore{Request: r}.removeMembers(ctx, id, change)
 		return err
