@@ -89,8 +89,11 @@ func (s *Scanner) attachArrivals(listArrivedDirectories func() map[uint64]bool) 
 		node := s.findNode(entry, entry.info.Kind != localfs.KindDirectory)
 		if node == nil || node.IsDirectory() && s.vanished[node.Fingerprint.Identity] == node && listArrivedDirectories()[node.Fingerprint.Identity] {
 			node = s.addNode(entry)
+			s.attachNode(node, entry, listArrivedDirectories)
+			s.restoreCompactedBases(node)
+		} else {
+			s.attachNode(node, entry, listArrivedDirectories)
 		}
-		s.attachNode(node, entry, listArrivedDirectories)
 	}
 }
 

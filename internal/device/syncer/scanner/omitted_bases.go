@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -95,6 +96,7 @@ func (s *Scanner) addNode(entry arrival) *tree.Node {
 }
 
 // DropObsoleteBases deletes the records of the entries that have left the disk, or are in the local tree again.
+// It keeps those that restoreCompactedBases needs while their document is omitted and on disk.
 func (s *Scanner) DropObsoleteBases() {
 	if s.Bases == nil {
 		return
@@ -109,7 +111,7 @@ func (s *Scanner) DropObsoleteBases() {
 			if parent != nil && s.trees.FindChild(tree.Local, tree.Location{Parent: parent, Name: name}) != nil {
 				continue
 			}
-			if _, err := s.filesystem.Stat(localfs.JoinPath(directoryPath, name)); localfs.IsAbsent(err) {
+			if _, err := s.filesystem.Stat(localfs.JoinPath(directoryPath, name)); localfs.IsAbsent(err) && (parent != nil || !isInCompactedGitDirectory(directoryPath)) {
 				continue
 			}
 			delete(isObsolete, tree.OmittedKey{ParentID: parentID, Name: name})
@@ -124,6 +126,9 @@ func (s *Scanner) DropObsoleteBases() {
 		}
 	}
 	for key := range isObsolete {
-		s.Bases.DeleteRecord(key)
+		primaryKey := tree.OmittedKey{ParentID: key.ParentID, Name: companions.GetPrimaryName(key.Name)}
+		if _, hasPrimary := s.Bases.FindRecord(primaryKey); !isDatabaseLog(key.Name) || !hasPrimary || isObsolete[primaryKey] {
+			s.Bases.DeleteRecord(key)
+		}
 	}
 }
