@@ -30,7 +30,9 @@ The status is 403. The WebDAV client of macOS turns 409 into `ENOENT`, which `rm
 
 After "rename, create, delete the backup", the colleague's version stays under the backup name, which sync may ignore. The new file therefore gets a supersession mark in the commit that creates it.
 That needs only the last occupant of the name in the same directory, and a wrong mark loses nothing. Marking the backup as a conflict copy was rejected, because it needs the new file's ID and so a second commit.
-The shard still reports a deleted occupant, which the gateways of 7b4767fc need during a rolling upgrade.
+A directory cannot have a mark, so a renamed package becomes a conflict copy in place, when a `MOVE` supplies the ID of its successor (X592).
+
+We assumed that the gateways of 7b4767fc need only the deleted occupant of a name during a rolling upgrade. They need the whole earlier answer, which a query without `omits_restoration` now gets (X593).
 
 ## davfs2
 

@@ -67,15 +67,29 @@ func (r *Request) checkDeletion(ctx context.Context, target *resource) error {
 		discarded.addEntry(ancestor)
 	}
 	if discarded.addEntry(*target.File) && !target.isDirectory() {
-		return nil
+		return r.checkDiscardedLog(ctx, target)
 	}
 	return refuseDeletion(r.findUnseenFile(ctx, target, discarded.addEntry))
+}
+
+// checkDiscardedLog refuses the deletion of target if that is the log of an unseen database beside it.
+// The log has followed its database into the trash, and rclone deletes it as the destination of its own move of the log.
+func (r *Request) checkDiscardedLog(ctx context.Context, target *resource) error {
+	err := r.checkDatabase(ctx, target)
+	if api.GetCode(err) == api.CodeInvalidState {
+		return api.NewProblem(api.CodeForbidden, "%q is the log of a database from another device; delete the database first", target.path)
+	}
+	return err
 }
 
 // refuseDeletion returns err if unseen is nil. The status is not 409, which macOS takes for the absence of the file.
 func refuseDeletion(unseen *api.FileInfo, err error) error {
 	if unseen == nil {
 		return err
+	}
+	if isInTrash(unseen.Path) {
+		return api.NewProblem(api.CodeForbidden, `%q was moved to the trash or changed by another device; to delete it, rename it first, `+
+			`and give rclone one --backup-dir per device, such as "Trash/DEVICE"`, unseen.Path)
 	}
 	return api.NewProblem(api.CodeForbidden, `%q has content from another device; to delete it, move it into the directory "Trash" at the top of the namespace `+
 		`and delete it there, or send its ETag in If-Match`, unseen.Path)

@@ -174,7 +174,11 @@ func (t *transfer) moveEntry(ctx context.Context, source *resource, selected des
 	if err != nil {
 		return err
 	}
-	if _, err := t.commitOperations(ctx, slices.Concat(selected.clearOccupant(), []api.Operation{move}, logMoves)...); err != nil {
+	packageConflict, err := t.planPackageConflict(ctx, source, selected)
+	if err != nil {
+		return err
+	}
+	if _, err := t.commitOperations(ctx, slices.Concat(selected.clearOccupant(), []api.Operation{move}, logMoves, packageConflict)...); err != nil {
 		return err
 	}
 	// A WebDAV lock does not move with its file. One that stays after a failure expires.

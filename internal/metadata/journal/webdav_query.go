@@ -43,7 +43,7 @@ func (v *view) answerWebDAVQuery(query *journalpb.Query, answer *journalpb.WebDA
 		}
 		if target = nil; parent != nil && parent.isDirectory() {
 			answer.ParentId, answer.ParentPath, answer.AncestorLeases = parent.FileId, parent.getPath(), v.listAncestorLeases(parent)
-			if target = v.findChild(parent, query.Path[nameOffset:]); target == nil && device != "" {
+			if target = v.findChild(parent, query.Path[nameOffset:]); target == nil && device != "" && query.Webdav.GetOmitsRestoration() {
 				v.describeDisplacedFile(parent, query.Path[nameOffset:], device, answer)
 			}
 		}
@@ -51,10 +51,13 @@ func (v *view) answerWebDAVQuery(query *journalpb.Query, answer *journalpb.WebDA
 	if target != nil {
 		answer.Entry, answer.States = encodeFileInfo(target), append(answer.States, v.describeWebDAVState(target.FileId))
 		if device != "" {
-			isSeen, isComplete := v.isTreeSeen(target.node, device)
+			isSeen, isComplete := v.isTreeSeen(target.node, device, maxSeenEntries)
 			answer.IsSample = isSeen && !isComplete && query.Webdav.GetIsSampled()
 			answer.IsSeen = answer.IsSample || isSeen && isComplete && v.areLogsSeen(target, device)
 		}
+	}
+	if device != "" && !query.Webdav.GetOmitsRestoration() {
+		v.describeRestoration(query, target, answer)
 	}
 	return nil
 }
@@ -95,21 +98,21 @@ func (v *view) isRevisionSeen(revision *node, device string) bool {
 	return false
 }
 
-// isTreeSeen is isRevisionSeen for root or, if that is a directory, for the files and symlinks among its first maxSeenEntries.
+// isTreeSeen is isRevisionSeen for root or, if that is a directory, for the files and symlinks among its first entryLimit entries.
 // isComplete reports that it has no other entries.
-func (v *view) isTreeSeen(root *node, device string) (isSeen, isComplete bool) {
+func (v *view) isTreeSeen(root *node, device string, entryLimit int) (isSeen, isComplete bool) {
 	found := []*node{root}
-	for index := 0; index < min(len(found), maxSeenEntries); index++ {
+	for index := 0; index < min(len(found), entryLimit); index++ {
 		if found[index] == nil || found[index].Kind != kindDirectory && !v.isRevisionSeen(found[index], device) {
 			return false, false
 		}
-		if found[index].Kind == kindDirectory && len(found) <= maxSeenEntries {
-			for _, link := range v.listLinks(found[index], "", maxSeenEntries) {
+		if found[index].Kind == kindDirectory && len(found) <= entryLimit {
+			for _, link := range v.listLinks(found[index], "", entryLimit) {
 				found = append(found, v.getNode(link.fileID))
 			}
 		}
 	}
-	return true, len(found) <= maxSeenEntries
+	return true, len(found) <= entryLimit
 }
 
 // areLogsSeen reports whether device has seen the logs of file, which are part of its content if it is a database.
@@ -120,12 +123,14 @@ func (v *view) areLogsSeen(file *entry, device string) bool {
 	})
 }
 
-// describeDisplacedFile selects the last file that had the unoccupied name in directory, if device has removed it without having seen it.
+// describeDisplacedFile selects the last entry that had the unoccupied name in directory,
+// if device has removed it and it is a directory or an unseen file.
 func (v *view) describeDisplacedFile(directory *entry, name, device string, answer *journalpb.WebDAVAnswer) {
 	for fileID, lifetime := range v.scanLinkHistory(directory.node, api.FoldName(name)) {
 		current, former := v.getNode(fileID), v.withSeq(lifetime.end-1).findByID(fileID)
-		isReadable := former != nil && former.Kind == kindFile && !current.GetIsPurged() && !former.IsContentPurged
-		if isReadable && current.GetDevice() == device && v.getJournalEntry(lifetime.end).GetDevice() == device && !v.isRevisionSeen(current, device) {
+		isReadable := former != nil && (former.Kind == kindFile || former.isDirectory()) && !current.GetIsPurged() && !former.IsContentPurged
+		if isReadable && current.GetDevice() == device && v.getJournalEntry(lifetime.end).GetDevice() == device &&
+			(former.isDirectory() || !v.isRevisionSeen(current, device)) {
 			answer.DisplacedEntry, answer.DisplacedSeq = encodeFileInfo(former), lifetime.end-1
 			if moved := v.findByID(fileID); moved != nil {
 				answer.MovedEntry = encodeFileInfo(moved)

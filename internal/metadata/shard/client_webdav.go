@@ -38,7 +38,7 @@ type PathDescription struct {
 	IsSeen bool
 	// IsSample reports that IsSeen covers only the first entries of the directory.
 	IsSample bool
-	// Displaced is the last file at an unoccupied path, if the device has removed it without having seen it.
+	// Displaced is the last entry at an unoccupied path, if the device has removed it and it is a directory or an unseen file.
 	Displaced *api.FileInfo
 	// Moved is the current state of Displaced, or nil if that is deleted.
 	Moved *api.FileInfo
@@ -46,12 +46,12 @@ type PathDescription struct {
 
 // DescribePath sets IsSeen and Displaced for scope.Device, if that is not empty. An empty path is the root directory.
 func (c *Client) DescribePath(ctx context.Context, scope Scope, path string) (PathDescription, error) {
-	return c.queryPath(ctx, scope, path, &journalpb.WebDAVQuery{Device: scope.Device})
+	return c.queryPath(ctx, scope, path, &journalpb.WebDAVQuery{Device: scope.Device, OmitsRestoration: true})
 }
 
 // DescribePackage is DescribePath that judges a large directory by its first entries, in breadth-first order.
 func (c *Client) DescribePackage(ctx context.Context, scope Scope, path string) (PathDescription, error) {
-	return c.queryPath(ctx, scope, path, &journalpb.WebDAVQuery{Device: scope.Device, IsSampled: true})
+	return c.queryPath(ctx, scope, path, &journalpb.WebDAVQuery{Device: scope.Device, IsSampled: true, OmitsRestoration: true})
 }
 
 func (c *Client) queryPath(ctx context.Context, scope Scope, path string, query *journalpb.WebDAVQuery) (PathDescription, error) {

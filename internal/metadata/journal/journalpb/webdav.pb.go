@@ -382,12 +382,14 @@ func (x *WebDAVCommand) GetFailedUploadRevision() uint64 {
 
 // WebDAVQuery selects either the states of file_ids, or the description of Query.path.
 type WebDAVQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileIds       []uint64               `protobuf:"varint,1,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
-	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`                         // If set, the answer has is_seen, displaced_entry or seen_file_ids for this device.
-	IsSampled     bool                   `protobuf:"varint,3,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"` // A large directory then counts as seen if its first entries are, in breadth-first order.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileIds   []uint64               `protobuf:"varint,1,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	Device    string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"`                         // If set, the answer has is_seen, displaced_entry or seen_file_ids for this device.
+	IsSampled bool                   `protobuf:"varint,3,opt,name=is_sampled,json=isSampled,proto3" json:"is_sampled,omitempty"` // A large directory then counts as seen if its first entries are, in breadth-first order.
+	// The gateways of 7b4767fc leave this false. They undo the removal of an unseen entry, and get the answer that this needs.
+	OmitsRestoration bool `protobuf:"varint,4,opt,name=omits_restoration,json=omitsRestoration,proto3" json:"omits_restoration,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WebDAVQuery) Reset() {
@@ -441,6 +443,13 @@ func (x *WebDAVQuery) GetIsSampled() bool {
 	return false
 }
 
+func (x *WebDAVQuery) GetOmitsRestoration() bool {
+	if x != nil {
+		return x.OmitsRestoration
+	}
+	return false
+}
+
 // WebDAVAnswer encodes each entry as in Answer.entries. An absent one is empty.
 type WebDAVAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -450,17 +459,19 @@ type WebDAVAnswer struct {
 	ParentId       uint64         `protobuf:"varint,3,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`                  // 0 unless the parent is a directory.
 	AncestorLeases []*Lease       `protobuf:"bytes,4,rep,name=ancestor_leases,json=ancestorLeases,proto3" json:"ancestor_leases,omitempty"` // All of the parent, and the recursive ones above it.
 	IsSeen         bool           `protobuf:"varint,5,opt,name=is_seen,json=isSeen,proto3" json:"is_seen,omitempty"`
-	// The last file at an unoccupied path, as of displaced_seq, if the device has removed it without having seen it.
-	DisplacedEntry    []byte   `protobuf:"bytes,6,opt,name=displaced_entry,json=displacedEntry,proto3" json:"displaced_entry,omitempty"`
-	DisplacedSeq      uint64   `protobuf:"varint,7,opt,name=displaced_seq,json=displacedSeq,proto3" json:"displaced_seq,omitempty"`
-	MovedEntry        []byte   `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"`                         // The current state of displaced_entry, unless it is deleted.
-	HasFormerOccupant bool     `protobuf:"varint,9,opt,name=has_former_occupant,json=hasFormerOccupant,proto3" json:"has_former_occupant,omitempty"` // No longer set.
-	ChangedBackupOf   string   `protobuf:"bytes,10,opt,name=changed_backup_of,json=changedBackupOf,proto3" json:"changed_backup_of,omitempty"`       // No longer set.
-	ParentPath        string   `protobuf:"bytes,11,opt,name=parent_path,json=parentPath,proto3" json:"parent_path,omitempty"`                        // The stored spelling.
-	SeenFileIds       []uint64 `protobuf:"varint,12,rep,packed,name=seen_file_ids,json=seenFileIds,proto3" json:"seen_file_ids,omitempty"`           // It replaces states in the answer to file_ids with a device.
-	IsSample          bool     `protobuf:"varint,13,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`                             // is_seen covers only the first entries of the directory.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last entry at an unoccupied path, as of displaced_seq, if the device has removed it and it is a directory or an unseen file.
+	// Without omits_restoration: a former entry at a path that has no seen file, if the device has removed it without having seen it.
+	DisplacedEntry    []byte `protobuf:"bytes,6,opt,name=displaced_entry,json=displacedEntry,proto3" json:"displaced_entry,omitempty"`
+	DisplacedSeq      uint64 `protobuf:"varint,7,opt,name=displaced_seq,json=displacedSeq,proto3" json:"displaced_seq,omitempty"`
+	MovedEntry        []byte `protobuf:"bytes,8,opt,name=moved_entry,json=movedEntry,proto3" json:"moved_entry,omitempty"`                         // The current state of displaced_entry, unless it is deleted.
+	HasFormerOccupant bool   `protobuf:"varint,9,opt,name=has_former_occupant,json=hasFormerOccupant,proto3" json:"has_former_occupant,omitempty"` // Only without omits_restoration.
+	// Only without omits_restoration. The device renamed entry from this name, which is occupied again, and another device has written entry since.
+	ChangedBackupOf string   `protobuf:"bytes,10,opt,name=changed_backup_of,json=changedBackupOf,proto3" json:"changed_backup_of,omitempty"`
+	ParentPath      string   `protobuf:"bytes,11,opt,name=parent_path,json=parentPath,proto3" json:"parent_path,omitempty"`              // The stored spelling.
+	SeenFileIds     []uint64 `protobuf:"varint,12,rep,packed,name=seen_file_ids,json=seenFileIds,proto3" json:"seen_file_ids,omitempty"` // It replaces states in the answer to file_ids with a device.
+	IsSample        bool     `protobuf:"varint,13,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`                   // is_seen covers only the first entries of the directory.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WebDAVAnswer) Reset() {
@@ -626,12 +637,13 @@ const file_internal_metadata_journal_journalpb_webdav_proto_rawDesc = "" +
 	"properties\x18\x06 \x03(\v2\x1c.tessera.journal.v1.PropertyR\n" +
 	"properties\x12#\n" +
 	"\rseen_revision\x18\a \x01(\x04R\fseenRevision\x124\n" +
-	"\x16failed_upload_revision\x18\b \x01(\x04R\x14failedUploadRevision\"_\n" +
+	"\x16failed_upload_revision\x18\b \x01(\x04R\x14failedUploadRevision\"\x8c\x01\n" +
 	"\vWebDAVQuery\x12\x19\n" +
 	"\bfile_ids\x18\x01 \x03(\x04R\afileIds\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1d\n" +
 	"\n" +
-	"is_sampled\x18\x03 \x01(\bR\tisSampled\"\x84\x04\n" +
+	"is_sampled\x18\x03 \x01(\bR\tisSampled\x12+\n" +
+	"\x11omits_restoration\x18\x04 \x01(\bR\x10omitsRestoration\"\x84\x04\n" +
 	"\fWebDAVAnswer\x127\n" +
 	"\x06states\x18\x01 \x03(\v2\x1f.tessera.journal.v1.WebDAVStateR\x06states\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x1b\n" +
