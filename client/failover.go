@@ -63,14 +63,15 @@ func (c *Client) allowSwitch(active *channel) bool {
 	return isAllowed
 }
 
-// orderGatewaysBySite makes the gateways of other sites follow current, because those of its own site tend to fail with it.
+// orderGatewaysBySite makes a gateway of another site follow current, because those of its own site tend to fail with it.
+// The two kinds then alternate, because that other site may be down too.
 func (c *Client) orderGatewaysBySite(current *url.URL, siteURLs []string) {
 	known := c.baseURLs.Load()
 	index := slices.Index(*known, current)
 	if index < 0 || len(siteURLs) == 0 {
 		return
 	}
-	remote, local := []*url.URL{current}, []*url.URL(nil)
+	var remote, local []*url.URL
 	for _, baseURL := range slices.Concat((*known)[index+1:], (*known)[:index]) {
 		if slices.Contains(siteURLs, baseURL.String()) {
 			local = append(local, baseURL)
@@ -78,7 +79,11 @@ func (c *Client) orderGatewaysBySite(current *url.URL, siteURLs []string) {
 			remote = append(remote, baseURL)
 		}
 	}
-	c.baseURLs.CompareAndSwap(known, new(append(remote, local...)))
+	ordered, pairCount := []*url.URL{current}, min(len(remote), len(local))
+	for pairIndex := range pairCount {
+		ordered = append(ordered, remote[pairIndex], local[pairIndex])
+	}
+	c.baseURLs.CompareAndSwap(known, new(slices.Concat(ordered, remote[pairCount:], local[pairCount:])))
 }
 
 // newReplacement returns the gateway that request names, if the client knows it, and otherwise the successor. request may be nil.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -20,7 +19,7 @@ func (d *device) dropPrivileges() {
 	if os.Getuid() != 0 {
 		return
 	} else if info, err := os.Stat("/dev/fuse"); err != nil || info.Mode()&0o006 != 0o006 {
-		prerequisite.ReportMissing(d.t, "other users cannot open /dev/fuse")
+		d.t.Skip("other users cannot open /dev/fuse") // That is the host's policy, and nothing that CI can install.
 	}
 	executable, caFile := filepath.Join(d.home, "tessera"), filepath.Join(d.home, "ca.crt")
 	for source, target := range map[string]string{d.cluster.Executable: executable, d.cluster.CAFile: caFile} {

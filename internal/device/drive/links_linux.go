@@ -74,7 +74,7 @@ func (t *linkTable) updateTargets() {
 		target, err := os.Readlink(linkPath)
 		id, parseErr := api.ParseNamespaceID(entry.Name())
 		// A directory that is absent or partly selected may still have unsent saves, and knows what applications have loaded.
-		if binding, bindingErr := syncer.ReadBinding(target); err == nil && parseErr == nil && (bindingErr != nil || binding.Namespace == id) {
+		if binding, bindingErr := syncer.ReadBinding(target); err == nil && parseErr == nil && (bindingErr != nil || binding.Namespace == id && binding.RootID == 0) {
 			targets[id] = target
 		} else {
 			_ = os.Remove(linkPath) // The next update ignores it too.

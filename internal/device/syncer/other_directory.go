@@ -41,6 +41,8 @@ type otherDirectory struct {
 	// listings holds the entries on the server by directory and folded name. listingError ends further requests.
 	listings     map[string]map[string]api.FileState
 	listingError error
+	// rulesError is set if the result of loadRules may lack the patterns of the project.
+	rulesError error
 }
 
 func openOtherDirectory(ctx context.Context, sdk *client.Client, rootPath string) (*otherDirectory, error) {
@@ -54,7 +56,11 @@ func openOtherDirectory(ctx context.Context, sdk *client.Client, rootPath string
 		if info, err := other.filesystem.Stat(ignore.FileName); err == nil && info.Kind == localfs.KindFile && info.Size <= ignore.MaxFileBytes {
 			patterns, _ = os.ReadFile(filepath.Join(rootPath, ignore.FileName)) // Without them, an ignored entry counts as pending.
 		}
-		return ignore.ParseRules(patterns, binding.ExcludedPaths).WithOnlyPaths(binding.OnlyPaths)
+		rules := ignore.ParseRules(patterns, binding.ExcludedPaths).WithOnlyPaths(binding.OnlyPaths)
+		if binding.RootID != 0 {
+			rules, other.rulesError = other.addProjectPatterns(ctx, rules)
+		}
+		return rules
 	})
 	other.findRemoteRoot = sync.OnceValues(func() (string, error) { return binding.FindRemoteRoot(ctx, sdk) })
 	other.isRunning = sync.OnceValue(func() bool {
@@ -73,6 +79,18 @@ func openOtherDirectory(ctx context.Context, sdk *client.Client, rootPath string
 		other.filesystem, other.isOnDemand = config.Stubs, true
 	}
 	return other, nil
+}
+
+// addProjectPatterns is for a synced subdirectory. If this user cannot read its namespace, the local patterns must do.
+func (d *otherDirectory) addProjectPatterns(ctx context.Context, rules ignore.Rules) (ignore.Rules, error) {
+	patterns, err := d.sdk.ReadFile(ctx, d.Namespace, ignore.FileName, 0)
+	if code := api.GetCode(err); code == api.CodeNotFound || code == api.CodePurged || code == api.CodeNamespaceNotFound {
+		return rules, nil
+	} else if err != nil {
+		return rules, err
+	}
+	rootPath, err := d.findRemoteRoot()
+	return rules.WithProjectPatterns(new(ignore.ParseRules(patterns, nil)), rootPath), err
 }
 
 // isDatabaseLocked reports whether an engine has the state of rootPath open. One that starts meanwhile waits for the lock.
@@ -116,7 +134,7 @@ func (d *otherDirectory) isCommitted(ctx context.Context, entryPath string, info
 		}
 	}
 	needsStatus := api.GetCode(d.listingError) == api.CodeNamespaceNotFound || isFirstCheck && !d.isRunning()
-	return needsStatus && !d.isIgnored(entryPath, info) && d.isSynced()
+	return needsStatus && !d.isIgnored(entryPath, info) && d.rulesError == nil && d.isSynced()
 }
 
 func (d *otherDirectory) hasFileID(ctx context.Context, entryPath string, fileID api.FileID) bool {
