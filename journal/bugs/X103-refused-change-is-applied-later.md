@@ -6,3 +6,6 @@
 - **Fix.** A shard marks the refusals that it has recorded. After an attempt with an unknown outcome, every other refusal becomes 503. The control group records none, so that holds for all refusals of its account commands and settings.
 - **Tests.** `TestOnlyARecordedRefusalFollowsAnAttemptWithAnUnknownOutcome`, and the script X103.
 - **Cost.** During a failover, such a refusal takes one more attempt of the client. With a leader of 7b4767fc, a conflict does too.
+
+**A regression of this fix.** It also turned a refusal for stale pins into 503, so the gateway no longer pinned again after a delayed commit. `TestFenceKeepsACommitFromReferencingABlockThatWasErasedAfterItsPins` showed that.
+The gateway now repeats such a commit, and only a refusal of the repetition becomes 503.

@@ -49,6 +49,9 @@ func (s *save) proposeCommit(ctx context.Context) (api.CommitResult, error) {
 				s.commit.DuckDBContentIDs = append(s.commit.DuckDBContentIDs, content.ID)
 			}
 		}
+		if errors.Is(commitError, shard.ErrStalePinsAfterUnknownOutcome) {
+			return result, commitError // retryStalePins must see it.
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
+	"github.com/tessera-drive/tessera/internal/transport/route"
 )
 
 const (
@@ -272,8 +273,12 @@ func (r *pinRound) waitForEpoch() (uint64, error) {
 
 // retryStalePins calls attempt, which pins and then proposes, until the shard accepts its pins.
 func (s *Service) retryStalePins(ctx context.Context, attempt func() error) error {
-	for count := 1; ; count++ {
+	for count, isOutcomeUnknown := 1, false; ; count++ {
 		err := attempt()
+		if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal && isOutcomeUnknown {
+			return route.NewUnknownOutcomeError(err)
+		}
+		isOutcomeUnknown = isOutcomeUnknown || errors.Is(err, shard.ErrStalePinsAfterUnknownOutcome)
 		if !errors.Is(err, shard.ErrStalePins) || count == maxPinAttempts {
 			return err
 		}

@@ -33,6 +33,10 @@ const digestSize = 16
 // Nothing was recorded: pin again, and retry with the same idempotency key.
 var ErrStalePins = errors.New("pins are stale")
 
+// ErrStalePinsAfterUnknownOutcome is ErrStalePins for a command of which an earlier attempt may still be applied.
+// The caller repeats the command with new pins, and must not pass on a refusal of that repetition as definite.
+var ErrStalePinsAfterUnknownOutcome = fmt.Errorf("%w, and the outcome of an earlier attempt is unknown", ErrStalePins)
+
 // Transport delivers requests to shards.
 type Transport interface {
 	// Execute applies command, possibly more than once.
@@ -198,7 +202,10 @@ func (h attemptHistory) hideIndefiniteRefusal(result *journalpb.Result, err erro
 	if !h.mayBeApplied || result.GetRefusal().GetIsRecorded() {
 		return err
 	}
-	if _, isProblem := errors.AsType[*api.Problem](err); isProblem || errors.Is(err, ErrStalePins) {
+	if errors.Is(err, ErrStalePins) {
+		return ErrStalePinsAfterUnknownOutcome
+	}
+	if _, isProblem := errors.AsType[*api.Problem](err); isProblem {
 		return route.NewUnknownOutcomeError(err)
 	}
 	return err

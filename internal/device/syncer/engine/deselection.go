@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -53,17 +52,7 @@ func (e *Engine) cancelExcludedDeletions() {
 			e.trees.SetSynced(node, nil)
 		}
 	}
-	if e.state.Commit == nil {
-		return
-	}
-	commit := *e.state.Commit // Save writes only a new pointer.
-	for index, effect := range commit.Effects {
-		isStaged := commit.Operations[index].Op == api.OpMove && commit.Operations[index].FileID != effect.Node.FileID
-		if !isStaged && effect.Node.Local == nil && effect.Synced != nil && e.isOmittedLocation(effect.Synced.Location, effect.Node.IsDirectory()) {
-			commit.Effects[index].Synced = nil
-		}
-	}
-	e.state.Commit = &commit
+	e.commits.DropOmittedBases(e.isOmittedLocation)
 }
 
 // isOmittedLocation takes a location whose ancestors may have left the local tree before the server has them.
