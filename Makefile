@@ -58,7 +58,7 @@ test-browser:
 
 # Prints the outcome of each expected failure. Requires Python 3.11.
 test-open-bugs:
-	test/repro/run --open --jobs $$((3 * $(PACKAGE_PARALLELISM))) --timeout 300
+	test/repro/run --open --jobs $$((3 * $(PACKAGE_PARALLELISM))) --timeout 900
 
 # Runs the script of every fixed bug. Requires root, and the packages in test/repro/README.md.
 test-regressions:
