@@ -11,3 +11,5 @@
 **Test.** `TestImportUploadsLostBlocks`.
 
 **Cost.** One more request for each import.
+
+**Still open.** A later run of the script failed on a loaded machine. By reading, a manual `fsck` reports a loss before the shard has recorded it, as in [X570](X570-purge-erases-versions-before-a-lost-one.md). Recording it before `fsck` returns would fix both.
