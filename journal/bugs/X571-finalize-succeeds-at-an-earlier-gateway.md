@@ -9,3 +9,5 @@
 **Test.** `TestClusterRollsForwardBackAndForwardUnderLoad`.
 
 **Cost.** None.
+
+**Still open.** The command fails, but its script also requires the name of the gateway, which the message lacks.
