@@ -150,7 +150,9 @@ func (c Collector) finishPass(ctx context.Context, run *jobs.Run, state *jobStat
 		return api.GCReport{}, err
 	}
 	err := jobs.Distribute(ctx, run, MethodCollectSlice,
-		func() sliceTask { return sliceTask{state.HistoryID, state.Report.Epoch, state.Report.SkippedNodes} },
+		func() sliceTask {
+			return sliceTask{state.HistoryID, state.Report.Epoch, state.Report.SkippedNodes, run.GetID()}
+		},
 		func(result sliceResult) {
 			if state.Report.TrashedCopies += result.Report.TrashedCopies; !state.IsRepetition {
 				state.Report.ReferencedBlocks += result.Report.ReferencedBlocks

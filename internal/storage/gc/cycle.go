@@ -37,6 +37,7 @@ type sliceTask struct {
 	// Epoch must not exceed the epoch of the control group.
 	Epoch        uint64
 	SkippedNodes map[string]string
+	JobID        string
 }
 
 type sliceResult struct {
@@ -84,7 +85,7 @@ func (c Collector) collectWindow(ctx context.Context, task sliceTask, window *re
 		}
 	}
 	result.Report.ReferencedBlocks += uint64(len(window.Refs))
-	scope := &gcpb.Scope{HistoryId: task.HistoryID, Epoch: task.Epoch, Partition: uint32(window.Partition)}
+	scope := &gcpb.Scope{HistoryId: task.HistoryID, Epoch: task.Epoch, Partition: uint32(window.Partition), JobId: task.JobID}
 	request := &gcpb.MarkRequest{Scope: scope, FirstHash: window.First[:], LastHash: window.Last[:], Refs: window.Refs.Pack()}
 	callHolders(func(holder Holder) error {
 		_, err := holder.Mark(ctx, request)

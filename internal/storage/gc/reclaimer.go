@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,6 +38,10 @@ type Reclaimer struct {
 	sweeper        *Sweeper
 	scheduler      *throttle.Scheduler
 	reclaimedBytes prometheus.Counter
+
+	// reclaimMutex is held during reclaimSpace, so that its next caller sees every byte that it has counted.
+	reclaimMutex sync.Mutex
+	cycles       cycleCounter
 }
 
 // NewReclaimer registers the storage node's GC handlers and returns its reclaimer. raiseFence
@@ -55,17 +60,23 @@ func NewReclaimer(runtime *node.Runtime, sweeper *Sweeper, scheduler *throttle.S
 		if err := raiseFence(ctx, request.Scope.Epoch); err != nil {
 			return nil, err
 		}
+		reclaimer.cycles.beginEpoch(request.Scope.Epoch)
 		return sweeper.Mark(ctx, request)
 	})
 	rpc.HandleUnary(runtime.Server, methodSweep, sweeper.Sweep)
-	rpc.HandleUnary(runtime.Server, methodReclaim, func(ctx context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
-		if request.IsFlushOnly {
-			return sweeper.FlushTrash(request.FirstEpoch)
-		}
-		reclaimedBytes, err := reclaimer.reclaimSpace(ctx, request.IsQuick)
-		return &gcpb.ReclaimResponse{ReclaimedBytes: reclaimedBytes, UnsweptPartitions: sweeper.ListUnsweptPartitions(request.FirstEpoch)}, err
-	})
+	rpc.HandleUnary(runtime.Server, methodReclaim, reclaimer.finishCycle)
 	return reclaimer
+}
+
+// finishCycle also reports the space that Run has reclaimed since the first mark of the cycle, which is most of it on a full disk.
+func (r *Reclaimer) finishCycle(ctx context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
+	if request.IsFlushOnly {
+		r.cycles.takeBytes(request.FirstEpoch)
+		return r.sweeper.FlushTrash(request.FirstEpoch)
+	}
+	r.cycles.beginEpoch(request.FirstEpoch) // This node may have received no mark.
+	_, err := r.reclaimSpace(ctx, request.IsQuick)
+	return &gcpb.ReclaimResponse{ReclaimedBytes: r.cycles.takeBytes(request.FirstEpoch), UnsweptPartitions: r.sweeper.ListUnsweptPartitions(request.FirstEpoch)}, err
 }
 
 // Run reclaims space periodically until ctx ends.
@@ -120,6 +131,8 @@ func (r *Reclaimer) emptyExpiredTrash() error {
 }
 
 func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, error) {
+	r.reclaimMutex.Lock()
+	defer r.reclaimMutex.Unlock()
 	store := r.sweeper.store
 	if err := r.emptyExpiredTrash(); err != nil {
 		return 0, err
@@ -142,5 +155,6 @@ func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, err
 	}
 	reclaimedBytes := max(punchedBytes+compactedBytes, 0)
 	r.reclaimedBytes.Add(float64(reclaimedBytes))
+	r.cycles.addBytes(uint64(reclaimedBytes))
 	return uint64(reclaimedBytes), cmp.Or(err, punchError)
 }

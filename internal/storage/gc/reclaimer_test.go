@@ -15,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/storage/gc/gcpb"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 	"github.com/tessera-drive/tessera/internal/storage/segment/segmenttest"
 	"github.com/tessera-drive/tessera/internal/storage/throttle"
@@ -45,6 +46,29 @@ func TestFullReclaimFailsWhileAnUnreadableSegmentKeepsCollectedBlocks(t *testing
 	reclaimedBytes, err := reclaimer.reclaimSpace(t.Context(), false)
 	require.NoError(t, err)
 	require.NotZero(t, reclaimedBytes)
+}
+
+func TestCycleReportsTheSpaceThatTheNodeReclaimedAfterItsSweep(t *testing.T) {
+	store, err := segment.Open(segment.Options{FS: vfs.NewMem(), Directory: "/segments", PartitionCount: 1})
+	require.NoError(t, err)
+	defer store.Close()
+	reclaimer := newTestReclaimer(store, &clustermap.Map{})
+	reclaimInBackground := func(size int) {
+		purged := segment.NewBlock(make([]byte, size))
+		require.NoError(t, store.Put([]segment.Block{purged}, 0))
+		store.Trash([]block.Hash{purged.Hash}, 1, time.Now().AddDate(-1, 0, 0))
+		reclaimedBytes, err := reclaimer.reclaimSpace(t.Context(), true)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, reclaimedBytes, uint64(size))
+	}
+	reclaimInBackground(50_000)
+	reclaimer.cycles.beginEpoch(1)
+	reclaimInBackground(10_000)
+	for _, expectedBytes := range []int{10_000, 0} {
+		response, err := reclaimer.finishCycle(t.Context(), &gcpb.ReclaimRequest{FirstEpoch: 1})
+		require.NoError(t, err)
+		require.InDelta(t, expectedBytes, response.ReclaimedBytes, 1000)
+	}
 }
 
 // badSectorFS fails the reads of the first sector in the scan of a segment.

@@ -39,6 +39,17 @@ type unmarkedSet struct {
 type sweepResult struct {
 	epoch      uint64
 	isDeferred bool
+	// trashedCount covers every sweep of jobID at epoch. A job repeats a slice whose result it has lost, as after a change of leader.
+	jobID        string
+	trashedCount int
+}
+
+// getTrashedCount returns what earlier executions of the sweep of scope have trashed.
+func (r sweepResult) getTrashedCount(scope *gcpb.Scope) int {
+	if scope.JobId == "" || r.jobID != scope.JobId || r.epoch != scope.Epoch {
+		return 0
+	}
+	return r.trashedCount
 }
 
 // Sweeper is the storage node's side of a cycle. A block is condemned while it is unmarked and both
@@ -150,9 +161,10 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 	if err := s.store.SetHistory(scope.HistoryId); err != nil {
 		return nil, err
 	}
-	set := s.unmarked[partition]
-	if last := s.lastSweeps[partition]; set.historyID == "" && last.epoch >= scope.Epoch {
-		return &gcpb.SweepResponse{IsDeferred: last.isDeferred}, nil // The slice ran twice, or another cycle has swept.
+	set, last := s.unmarked[partition], s.lastSweeps[partition]
+	trashedCount := last.getTrashedCount(scope)
+	if set.historyID == "" && last.epoch >= scope.Epoch {
+		return &gcpb.SweepResponse{TrashedCopies: uint64(trashedCount), IsDeferred: last.isDeferred}, nil // The slice ran twice, or another cycle has swept.
 	}
 	if set.historyID != scope.HistoryId {
 		return &gcpb.SweepResponse{IsDeferred: true}, nil // A restart has discarded the mark.
@@ -167,7 +179,6 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 		}
 	}
 	slices.SortFunc(due, references.CompareHashes) // Neighbours share a page of the index.
-	trashedCount := 0
 	for batch := range slices.Chunk(due, trashBatchLength) {
 		trashedCount += s.trashBatch(partition, batch, set.epochs)
 	}
@@ -181,7 +192,7 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 	}
 	isProtected := s.getMinimumStamp(partition) >= scope.Epoch && len(set.epochs) > 0
 	isDeferred := isProtected || set.isTruncated || s.handOffs.hasRunSince(partition, scope.Epoch) || s.repairs.hasRunSince(partition, scope.Epoch)
-	s.lastSweeps[partition] = sweepResult{scope.Epoch, isDeferred}
+	s.lastSweeps[partition] = sweepResult{scope.Epoch, isDeferred, strings.Clone(scope.JobId), trashedCount}
 	return &gcpb.SweepResponse{TrashedCopies: uint64(trashedCount), IsDeferred: isDeferred}, nil
 }
 

@@ -35,3 +35,23 @@ func TestGarbageBeyondTheMemoryOfAMarkIsDeferredAndThenCollected(t *testing.T) {
 		require.Equal(t, store.Count(0) > 0, response.IsDeferred)
 	}
 }
+
+func TestRepeatedSliceReportsTheCopiesThatItsFirstExecutionTrashed(t *testing.T) {
+	store, err := segment.Open(segment.Options{FS: vfs.NewMem(), Directory: "/segments", PartitionCount: 1})
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Put([]segment.Block{segment.NewBlock([]byte("first")), segment.NewBlock([]byte("second"))}, 0))
+	clusterMap := &clustermap.Map{HistoryID: "history", Table: placement.Table{{}}}
+	sweeper := NewSweeper(store, func() *clustermap.Map { return clusterMap }, time.Now)
+	collectPartition := func(jobID string) uint64 {
+		scope, bounds := &gcpb.Scope{HistoryId: clusterMap.HistoryID, Epoch: 1, JobId: jobID}, store.GetRange(0)
+		_, err := sweeper.Mark(t.Context(), &gcpb.MarkRequest{Scope: scope, FirstHash: bounds.First[:], LastHash: bounds.Last[:]})
+		require.NoError(t, err)
+		response, err := sweeper.Sweep(t.Context(), scope)
+		require.NoError(t, err)
+		return response.TrashedCopies
+	}
+	require.EqualValues(t, 2, collectPartition("first job"))
+	require.EqualValues(t, 2, collectPartition("first job"))
+	require.Zero(t, collectPartition("second job"), "with a long grace period, several jobs collect one epoch")
+}

@@ -23,10 +23,12 @@ const (
 
 // Scope names one partition in one cycle.
 type Scope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HistoryId     string                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Partition     uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId string                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Partition uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	// A repeated sweep of one job and epoch also reports the copies of the earlier ones. 7b4767fc neither sets nor reads it.
+	JobId         string `protobuf:"bytes,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *Scope) GetPartition() uint32 {
 		return x.Partition
 	}
 	return 0
+}
+
+func (x *Scope) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
 }
 
 // MarkRequest lists every referenced block of the partition in [first_hash, last_hash].
@@ -361,12 +370,13 @@ var File_internal_storage_gc_gcpb_gc_proto protoreflect.FileDescriptor
 
 const file_internal_storage_gc_gcpb_gc_proto_rawDesc = "" +
 	"\n" +
-	"!internal/storage/gc/gcpb/gc.proto\x12\rtessera.gc.v1\"Z\n" +
+	"!internal/storage/gc/gcpb/gc.proto\x12\rtessera.gc.v1\"q\n" +
 	"\x05Scope\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\rR\tpartition\"\x89\x01\n" +
+	"\tpartition\x18\x03 \x01(\rR\tpartition\x12\x15\n" +
+	"\x06job_id\x18\x04 \x01(\tR\x05jobId\"\x89\x01\n" +
 	"\vMarkRequest\x12*\n" +
 	"\x05scope\x18\x01 \x01(\v2\x14.tessera.gc.v1.ScopeR\x05scope\x12\x1d\n" +
 	"\n" +
