@@ -30,7 +30,12 @@ type BlockQuery struct {
 // MissingBlocks holds the queried blocks that the namespace does not reference.
 type MissingBlocks struct {
 	Missing []block.Hash `json:"missing"`
+	// Lost holds, after a verification, the referenced blocks that have no valid copy on a running node.
+	Lost []block.Hash `json:"lost,omitempty"`
 }
+
+// VerificationClusterVersion is the first cluster version at which every gateway verifies stored blocks for a client or a purge.
+const VerificationClusterVersion = 5
 
 // StagePageRequest stages 1 to block.PageLength references. The namespace
 // references them until the page expires, so an interrupted upload can resume.

@@ -523,6 +523,11 @@ paths:
       operationId: findMissingBlocks
       tags: [Blocks]
       summary: Find the blocks that need an upload
+      parameters:
+        - name: verify
+          in: query
+          description: Also reads the copies of the referenced blocks, which may have 32 MiB in total, and replaces the corrupt ones. It requires cluster version 5.
+          schema: {type: boolean}
       requestBody:
         required: true
         content:
@@ -2619,6 +2624,10 @@ components:
       required: [missing]
       properties:
         missing: {type: array, items: {$ref: "#/components/schemas/Hash"}}
+        lost:
+          description: With `verify`, the referenced blocks that have no valid copy on a running node. An upload restores them.
+          type: array
+          items: {$ref: "#/components/schemas/Hash"}
     StagePageRequest:
       description: >-
         Stages 1 to 1,024 references. The namespace references them until the page expires, so an interrupted

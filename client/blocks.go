@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
+	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
@@ -48,6 +50,25 @@ func (c *Client) FindMissingBlocks(ctx context.Context, namespace api.NamespaceI
 	call := newNamespaceRequest(http.MethodPost, namespace, "/blocks/missing", nil)
 	result, err := callJSON[api.MissingBlocks](ctx, c, call, api.BlockQuery{Blocks: refs})
 	return result.Missing, err
+}
+
+// FindLostBlocks makes the cluster read its copies of refs, and returns the blocks that the namespace references and that have
+// no valid copy on a running node. UploadBlocks restores them. It requires api.VerificationClusterVersion.
+func (c *Client) FindLostBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List) (lost []block.Hash, err error) {
+	for len(refs) > 0 {
+		count, size := 1, int64(refs[0].Size)
+		for ; count < min(len(refs), api.MaxBlocksPerRequest) && size+int64(refs[count].Size) <= api.MaxBlockBytesPerBatch; count++ {
+			size += int64(refs[count].Size)
+		}
+		call := newNamespaceRequest(http.MethodPost, namespace, "/blocks/missing", url.Values{"verify": {"true"}})
+		call.verificationTime = time.Duration(size/minVerificationRate) * time.Second
+		result, err := callJSON[api.MissingBlocks](ctx, c, call, api.BlockQuery{Blocks: refs[:count]})
+		if err != nil {
+			return nil, err
+		}
+		lost, refs = append(lost, result.Lost...), refs[count:]
+	}
+	return lost, nil
 }
 
 // StagePage stages one page of a block list and returns its hash.

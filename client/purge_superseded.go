@@ -22,7 +22,8 @@ type SupersededPurge struct {
 }
 
 // PurgeSuperseded irreversibly erases the content of superseded versions, and passes each of them to report. It keeps the
-// last version of every file, and what an open conflict or mark needs. It requires an administrator, and can be repeated after an error.
+// last version of every file, every version of a file whose last one is unreadable, and what an open conflict or mark needs.
+// It requires an administrator, and can be repeated after an error.
 func (c *Client) PurgeSuperseded(ctx context.Context, namespace api.NamespaceID, purge SupersededPurge, report func(api.FileInfo)) error {
 	if purge.OlderThan < 0 {
 		return api.NewProblem(api.CodeInvalidRequest, "OlderThan is %s, expected 0 or more", purge.OlderThan)
@@ -72,7 +73,13 @@ func (c *Client) purgeVersions(ctx context.Context, namespace api.NamespaceID, e
 		fileByVersion[version], execution.Versions = file, append(execution.Versions, version)
 	}
 	for hasMore := true; hasMore; {
-		result, err := callJSON[api.PurgeSupersededResult](ctx, c, newNamespaceRequest(http.MethodPost, namespace, "/superseded/purge", nil), execution)
+		call := newNamespaceRequest(http.MethodPost, namespace, "/superseded/purge", nil)
+		// The gateway verifies the last version of each file, whose size is estimated by that of an earlier one.
+		for _, file := range files {
+			call.verificationTime += time.Duration(file.Size/minVerificationRate) * time.Second
+		}
+		call.isLongRunning = true
+		result, err := callJSON[api.PurgeSupersededResult](ctx, c, call, execution)
 		if err != nil {
 			return purged, err
 		}

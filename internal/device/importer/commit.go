@@ -29,13 +29,24 @@ type step struct {
 }
 
 func (r *run) importBatch(ctx context.Context, documents []*document) error {
-	var changed []*document
+	var planned, changed []*document
 	for _, next := range documents {
 		err := ctx.Err()
 		if err == nil && next.action == undecided {
 			err = r.planDocument(ctx, next)
 		}
-		switch {
+		if err == nil {
+			planned = append(planned, next)
+		} else if err := r.handleFailure(next, err); err != nil {
+			return err
+		}
+	}
+	isLost, err := r.findLostKeptBlocks(ctx, planned)
+	if err != nil {
+		return err
+	}
+	for _, next := range planned {
+		switch err := r.restoreKeptMembers(ctx, next, isLost); {
 		case err != nil:
 			if err := r.handleFailure(next, err); err != nil {
 				return err

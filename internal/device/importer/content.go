@@ -28,6 +28,8 @@ type member struct {
 	// In an update, base is the server's entry, if there is one. isUnchanged means that it is equal.
 	base        api.FileResult
 	isUnchanged bool
+	// storedList is the block list of the entry that compareMember last found equal.
+	storedList block.List
 
 	// checksum is set for a manifest, once the whole file has been read without an error.
 	checksum []byte
@@ -142,7 +144,6 @@ func computeChecksum(ctx context.Context, source io.ReaderAt, size int64) ([]byt
 }
 
 // compareMember reports whether entry, which may be zero, has the bytes of current. Times and modes do not count.
-// It uploads an equal file again if the destination has lost blocks.
 func (r *run) compareMember(ctx context.Context, current *member, entry api.FileInfo) (isEqual bool, err error) {
 	switch {
 	case !current.mayEqual(entry):
@@ -159,8 +160,8 @@ func (r *run) compareMember(ctx context.Context, current *member, entry api.File
 		if err == nil {
 			isEqual, err = list.Matches(ctx, io.NewSectionReader(source, 0, current.info.Size))
 		}
-		if err == nil && isEqual && r.hasLosses && !r.IsDryRun {
-			err = r.uploadAllBlocks(ctx, list, source)
+		if isEqual {
+			current.storedList = list
 		}
 		return err
 	})
@@ -172,7 +173,15 @@ func (r *run) uploadMember(ctx context.Context, current *member) error {
 	return r.readMember(ctx, current, func(source io.ReaderAt) (err error) {
 		if !current.isSmall() {
 			current.list, current.content, err = r.Client.UploadFile(client.WithAnnouncements(ctx, current.announcedPath), r.Namespace, source, current.info.Size, r.OnProgress)
-			return err
+			if err != nil || current.base.FileID == 0 {
+				return err
+			}
+			// A commit verifies only the first blocks that it carries over from its base.
+			isLost, err := r.findLostBlocks(ctx, current.list)
+			if err != nil {
+				return err
+			}
+			return r.uploadLostBlocks(ctx, current.list, source, isLost)
 		}
 		data := bytes.NewBuffer(make([]byte, 0, current.info.Size+bytes.MinRead))
 		if _, err := io.CopyN(data, io.NewSectionReader(source, 0, current.info.Size), current.info.Size); err != nil {

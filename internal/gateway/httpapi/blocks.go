@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/tessera-drive/tessera/api"
@@ -16,7 +17,7 @@ const maxFramesBytes = api.MaxBlockBytesPerBatch + api.MaxBlocksPerRequest*block
 
 func init() {
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks", handle: bindHandler(fileEndpoints.uploadBlocks), writesBlocks: true})
-	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks/missing", handle: bindHandler(fileEndpoints.findMissingBlocks)})
+	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks/missing", parameters: []string{"verify"}, handle: bindHandler(fileEndpoints.findMissingBlocks)})
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks/fetch", handle: bindHandler(fileEndpoints.fetchBlocks)})
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/pages", handle: bindHandler(fileEndpoints.createPage)})
 }
@@ -63,8 +64,32 @@ func (h fileEndpoints) findMissingBlocks(ctx context.Context, call *call) error 
 	if err != nil {
 		return err
 	}
+	shouldVerify, err := call.getBoolParameter("verify")
+	if err != nil {
+		return err
+	}
 	missing, err := h.shards.FindMissingBlocks(ctx, call.scope, refs)
-	return call.writeResult(api.MissingBlocks{Missing: append([]block.Hash{}, missing...)}, err)
+	result := api.MissingBlocks{Missing: append([]block.Hash{}, missing...)}
+	if err == nil && shouldVerify {
+		result.Lost, err = h.findLostBlocks(ctx, call, refs, missing)
+	}
+	return call.writeResult(result, err)
+}
+
+// findLostBlocks does not ask storage about missing, which another namespace may have stored. It is admitted as a download of refs.
+func (h fileEndpoints) findLostBlocks(ctx context.Context, call *call, refs block.List, missing []block.Hash) (_ []block.Hash, err error) {
+	if err := files.CheckBatchLimits(len(refs), refs.Size()); err != nil {
+		return nil, err
+	}
+	isMissing := map[block.Hash]bool{}
+	for _, hash := range missing {
+		isMissing[hash] = true
+	}
+	refs = slices.DeleteFunc(refs, func(ref block.Ref) bool { return isMissing[ref.Hash] })
+	if ctx, err = call.classifyDownload(ctx, refs.Size()); err != nil {
+		return nil, err
+	}
+	return h.files.FindLostBlocks(ctx, call.newFileRequest(), refs)
 }
 
 func (h fileEndpoints) fetchBlocks(ctx context.Context, call *call) error {

@@ -85,5 +85,16 @@ func (h fileEndpoints) executeSupersededPurge(ctx context.Context, call *call, r
 	if err := cmp.Or(h.checkCutoff(request.Before), call.requireHistory(request.HistoryID)); err != nil {
 		return result, err
 	}
-	return h.shards.PurgeSuperseded(ctx, call.scope, request.Versions, request.Before)
+	var unreadableFiles []api.FileID
+	// The shard refuses a request with too many versions.
+	if h.shards.GetClusterVersion() >= api.VerificationClusterVersion && len(request.Versions) <= api.MaxVersionsPerPurge {
+		if unreadableFiles, err = h.files.FindUnreadableFiles(ctx, call.newFileRequest(), request.Versions); err != nil {
+			return result, err
+		}
+		// The verification can outlast the bound for a revocation.
+		if err := call.reauthorizeCredential(); err != nil {
+			return result, err
+		}
+	}
+	return h.shards.PurgeSuperseded(ctx, call.scope, request.Versions, request.Before, unreadableFiles...)
 }

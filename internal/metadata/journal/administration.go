@@ -33,7 +33,7 @@ func isAdministrativeCommand(command *journalpb.Command) bool {
 func (v *view) authorizeQuery(query *journalpb.Query) *refusal {
 	switch query.Type {
 	case journalpb.Query_GET_NAMESPACE, journalpb.Query_LIST_MEMBERS, journalpb.Query_LIST_LOCKS,
-		journalpb.Query_GET_SUMMARY, journalpb.Query_SCAN_BLOCKS, journalpb.Query_LIST_SUPERSEDED:
+		journalpb.Query_GET_SUMMARY, journalpb.Query_SCAN_BLOCKS, journalpb.Query_LIST_SUPERSEDED, journalpb.Query_LIST_LAST_VERSION_BLOCKS:
 		if query.IsAdministrator {
 			return v.loadHead()
 		}
@@ -49,6 +49,8 @@ func (v *view) answerAdministrationQuery(query *journalpb.Query, answer *journal
 		answer.BlockScan = v.scanBlocks(query.ScanPosition, maxReportedScanCost)
 	case journalpb.Query_LIST_SUPERSEDED:
 		return v.listSuperseded(query, answer)
+	case journalpb.Query_LIST_LAST_VERSION_BLOCKS:
+		return v.listLastVersionBlocks(query, answer)
 	}
 	return nil
 }

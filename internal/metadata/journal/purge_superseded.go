@@ -1,10 +1,12 @@
 package journal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
@@ -16,6 +18,7 @@ import (
 //  1. The last version of a file that some seq shows is never purged, even if the file is deleted.
 //  2. Only the content becomes unreadable. The journal and the listings at earlier seqs do not change, so no device takes a purge for a deletion.
 //  3. The revision that holds the references is purged last, and stays recognizable, so the order of purges does not matter.
+//  4. A gateway omits the versions of a file from PurgeSuperseded unless it has just verified the blocks of the last one.
 //
 // journal/purge-of-superseded-versions.md has the alternatives.
 
@@ -25,6 +28,8 @@ const (
 	maxSupersededLookups = 1 << 15
 	// maxOpenConflictCount bounds the conflicts and marks that each command reads while the shard's saves wait.
 	maxOpenConflictCount = 20_000
+	// maxLastVersionBlockCount bounds one answer to LIST_LAST_VERSION_BLOCKS.
+	maxLastVersionBlockCount = 16 << 10
 	// timeCheckModulus is a prime whose residues take two bytes as varints.
 	timeCheckModulus = 16381
 )
@@ -79,6 +84,30 @@ func (v *view) listSuperseded(query *journalpb.Query, answer *journalpb.Answer) 
 		}
 	}
 	return nil
+}
+
+// listLastVersionBlocks adds the blocks from query.Offset of the version of query.FileId that a purge keeps, and sets answer.Seq
+// to its revision. It refuses with api.CodePurged if the shard lacks a part of that block list.
+func (v *view) listLastVersionBlocks(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	version := v.withSeq(cmp.Or(query.Seq, v.seq)).getNode(query.FileId)
+	if version != nil && !version.IsPurged {
+		version = v.newSupersessionRules(0).findLastVersion(version)
+	}
+	if version == nil || version.IsPurged || version.Kind != kindFile {
+		return nil
+	}
+	answer.Seq = version.Revision
+	endOffset, maxBytes := query.Offset, int(min(cmp.Or(query.Limit, maxLastVersionBlockCount), maxLastVersionBlockCount))*block.PackedRefSize
+	for _, ref := range v.iterateBlocks(version, query.Offset) {
+		if answer.HasMore = len(answer.Blocks) == maxBytes; answer.HasMore {
+			return nil
+		}
+		answer.Blocks, endOffset = ref.AppendPacked(answer.Blocks), endOffset+uint64(ref.Size)
+	}
+	if endOffset != uint64(version.Size) {
+		return newRefusal(api.CodePurged, "the block list of revision %d of %q has %d of %d bytes", version.Revision, version.Name, endOffset, version.Size)
+	}
+	return checkContentNotPurged(version)
 }
 
 func getTimeCheck(revision *node) uint32 {

@@ -111,7 +111,7 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 		} else {
 			answer.Hashes = v.findMissingBlocks(query.Blocks)
 		}
-	case journalpb.Query_GET_SUMMARY, journalpb.Query_SCAN_BLOCKS, journalpb.Query_LIST_SUPERSEDED:
+	case journalpb.Query_GET_SUMMARY, journalpb.Query_SCAN_BLOCKS, journalpb.Query_LIST_SUPERSEDED, journalpb.Query_LIST_LAST_VERSION_BLOCKS:
 		return v.answerAdministrationQuery(query, answer)
 	case journalpb.Query_READ_JOURNAL:
 		return v.readJournal(query, answer)

@@ -127,18 +127,23 @@ func (r *supersessionRules) belongsToConflict(revision *node) bool {
 	return false
 }
 
-// isLastVersionLost examines the last version that a seq shows of the file whose last revision is last. That may be a deletion.
-func (r *supersessionRules) isLastVersionLost(last *node) bool {
+// findLastVersion returns the first revision of the last version that a seq shows, or nil. last is the file's last revision, which may be a deletion.
+func (r *supersessionRules) findLastVersion(last *node) *node {
 	if r.isSuccessor(last) {
-		return r.hasLostBlock(last)
+		return last
 	}
-	lower, upper := newKey(prefixOldNode, r.namespace, last.FileId), newKey(prefixOldNode, r.namespace, last.FileId+1)
+	lower, upper := newKey(prefixOldNode, r.namespace, last.FileId), newKey(prefixOldNode, r.namespace, last.FileId, last.Revision+1)
 	for _, earlier := range decodeRecords[node](r.state.ScanReverse(lower, upper)) {
 		if r.isSuccessor(earlier) {
-			return r.hasLostBlock(earlier)
+			return earlier
 		}
 	}
-	return false
+	return nil
+}
+
+func (r *supersessionRules) isLastVersionLost(last *node) bool {
+	version := r.findLastVersion(last)
+	return version != nil && r.hasLostBlock(version)
 }
 
 // hasLostBlock reports whether the shard lists a block of revision as lost.

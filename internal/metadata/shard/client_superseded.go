@@ -2,14 +2,21 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
 
 const supersededFeature = "a purge of superseded versions"
+
+// ErrNoContent tells that the block list of a version is purged or incomplete.
+var ErrNoContent = errors.New("the block list of the version is purged or incomplete")
 
 // ListSuperseded lists the versions at or beneath an entry that PurgeSuperseded would purge, each with the last path of
 // its file and without its content. A page may be empty and still have a successor.
@@ -22,12 +29,42 @@ func (c *Client) ListSuperseded(ctx context.Context, scope Scope, selector Selec
 	return c.queryListing(ctx, scope, query, pagination)
 }
 
-// PurgeSuperseded requires Scope.IsAdministrator. The caller then calls FinishNamespacePurges.
-func (c *Client) PurgeSuperseded(ctx context.Context, scope Scope, versions []api.Version, before time.Time) (api.PurgeSupersededResult, error) {
+// ListLastVersionBlocks yields, in parts, the block list of the version of fileID that PurgeSuperseded keeps. It yields
+// nothing for a file without one, and ErrNoContent if the shard lacks that list. It requires api.VerificationClusterVersion.
+func (c *Client) ListLastVersionBlocks(ctx context.Context, scope Scope, fileID api.FileID) iter.Seq2[block.List, error] {
+	return func(yield func(block.List, error) bool) {
+		for revision, offset := uint64(0), uint64(0); ; {
+			query := &journalpb.Query{Type: journalpb.Query_LIST_LAST_VERSION_BLOCKS, FileId: uint64(fileID), Seq: revision, Offset: offset}
+			answer, err := c.queryNamespace(ctx, scope, query)
+			var refs block.List
+			if api.GetCode(err) == api.CodePurged {
+				err = ErrNoContent
+			} else if err == nil {
+				refs, err = block.UnpackList(answer.Blocks)
+			}
+			if !yield(refs, err) || err != nil || !answer.HasMore {
+				return
+			}
+			revision, offset = answer.Seq, offset+uint64(refs.Size())
+		}
+	}
+}
+
+// PurgeSuperseded requires Scope.IsAdministrator. The caller then calls FinishNamespacePurges. It skips the versions
+// of keptFiles. A retry with other keptFiles gets the recorded result.
+func (c *Client) PurgeSuperseded(ctx context.Context, scope Scope, versions []api.Version, before time.Time, keptFiles ...api.FileID) (api.PurgeSupersededResult, error) {
 	if err := c.checkAdministrationVersion(supersededFeature); err != nil {
 		return api.PurgeSupersededResult{}, err
 	}
-	result, err := c.executeSupersededPurge(ctx, scope, encodeSupersededPurge(versions, before))
+	purge := encodeSupersededPurge(versions, before)
+	command, err := newSupersededCommand(scope, purge)
+	if err != nil {
+		return api.PurgeSupersededResult{}, err
+	}
+	purge.Versions = slices.DeleteFunc(purge.Versions, func(version *journalpb.SupersededVersion) bool {
+		return slices.Contains(keptFiles, api.FileID(version.FileId))
+	})
+	result, err := c.executeInNamespace(ctx, command)
 	return decodeSupersededResult(result), err
 }
 

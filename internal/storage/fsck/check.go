@@ -1,5 +1,5 @@
 // Package fsck checks every block that a journal references against the disks of its holders, and
-// names the files and revisions that damaged blocks belong to. It changes no metadata.
+// names the files and revisions that damaged blocks belong to. It records the lost blocks in their shards.
 package fsck
 
 import (
@@ -23,10 +23,8 @@ type check struct {
 	Checker
 	nodes     Nodes
 	indexOnly bool
-	// waitsForNodes makes the check wait for an unreachable holder that may be restarting.
-	waitsForNodes bool
-	// recordsLosses makes it add the lost blocks to the shards' lists.
-	recordsLosses bool
+	// isAutomatic is unset for an operator's check, which waits for an unreachable holder that may be restarting.
+	isAutomatic bool
 
 	checkResult
 	// suspects await their second inspection.
@@ -86,7 +84,7 @@ func (b blockCopies) isOvercounted(clusterMap *clustermap.Map) bool {
 
 // isSound reports whether copies need no finding. Only the automatic check compares them with the map's count.
 func (c *check) isSound(copies blockCopies) bool {
-	return copies.isIntact() && (!c.recordsLosses || !copies.isOvercounted(c.Control.Map()))
+	return copies.isIntact() && (!c.isAutomatic || !copies.isOvercounted(c.Control.Map()))
 }
 
 func (c Checker) newCheck(nodes Nodes) *check {
@@ -175,7 +173,9 @@ func (c *check) confirmDamage(ctx context.Context, suspects []blockCopies) error
 		}
 		damaged := slices.DeleteFunc(batch, func(copies blockCopies) bool { return !isReferenced[copies.ref.Hash] })
 		c.recordDamage(damaged)
-		if lost := slices.DeleteFunc(damaged, func(copies blockCopies) bool { return !copies.isLost() }); c.recordsLosses && len(lost) > 0 {
+		// The blocks that a restore has yet to write are not lost.
+		lost := slices.DeleteFunc(damaged, func(copies blockCopies) bool { return !copies.isLost() })
+		if len(lost) > 0 && c.Control.Map().GetPendingRestore() == "" {
 			if err := c.recordInShards(ctx, listRefs(lost), true); err != nil {
 				return err
 			}
@@ -187,7 +187,7 @@ func (c *check) confirmDamage(ctx context.Context, suspects []blockCopies) error
 // waitForHolders reports whether blocks lack copies that an unreachable node may have, and that node is worth asking again.
 func (c *check) waitForHolders(ctx context.Context, blocks []blockCopies) bool {
 	index := slices.IndexFunc(blocks, func(copies blockCopies) bool { return copies.countDomains() < placement.MemberCount })
-	return index >= 0 && c.waitsForNodes && c.nodes.WaitForNodes(ctx, blocks[index].unreachable)
+	return index >= 0 && !c.isAutomatic && c.nodes.WaitForNodes(ctx, blocks[index].unreachable)
 }
 
 func (c *check) findReferenced(ctx context.Context, refs block.List) (isReferenced map[block.Hash]bool, err error) {

@@ -61,12 +61,12 @@ func NewChecker(controlClient Control, reader *references.Reader) Checker {
 type sliceTask struct {
 	JobID     string
 	IndexOnly bool
-	// IsAutomatic marks a slice of the Monitor, which records lost blocks and waits for no node.
+	// IsAutomatic marks a slice of the Monitor, which waits for no node.
 	IsAutomatic bool
 }
 
 // RunJob is the jobs.Kind of a check. Its result is an api.FsckReport for NameDamagedRevisions.
-// If it finds lost blocks, the cluster is unhealthy by the time it returns.
+// If it finds lost blocks, their shards list them and the cluster is unhealthy by the time it returns.
 func (c Checker) RunJob(ctx context.Context, run *jobs.Run) (any, error) {
 	var request api.FsckRequest
 	report := newReport()
@@ -95,7 +95,7 @@ func (c Checker) NewSliceHandler() jobs.SliceHandler {
 			return checkResult{}, err
 		}
 		running := c.newCheck(c.NewNodes())
-		running.indexOnly, running.recordsLosses, running.waitsForNodes = task.IndexOnly, task.IsAutomatic, !task.IsAutomatic
+		running.indexOnly, running.isAutomatic = task.IndexOnly, task.IsAutomatic
 		if task.IsAutomatic {
 			err := running.findDamage(ctx, selected)
 			return checkResult{Findings: running.Findings}, err

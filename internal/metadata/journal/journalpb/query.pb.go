@@ -58,6 +58,7 @@ const (
 	Query_PLAN_REPLAY              Query_Type = 60
 	Query_GET_SPLIT_STATUS         Query_Type = 90  // Added in version 4.
 	Query_PLAN_PURGE               Query_Type = 210 // Added in version 5. The answer has the last state of the file that command would purge.
+	Query_LIST_LAST_VERSION_BLOCKS Query_Type = 230 // Added in version 5. seq is the revision of the previous answer, or 0 for the first.
 	Query_FIND_NAMESPACE           Query_Type = 91  // Added in version 4. It checks no membership, and has an empty answer if the namespace exists.
 )
 
@@ -98,6 +99,7 @@ var (
 		60:  "PLAN_REPLAY",
 		90:  "GET_SPLIT_STATUS",
 		210: "PLAN_PURGE",
+		230: "LIST_LAST_VERSION_BLOCKS",
 		91:  "FIND_NAMESPACE",
 	}
 	Query_Type_value = map[string]int32{
@@ -135,6 +137,7 @@ var (
 		"PLAN_REPLAY":              60,
 		"GET_SPLIT_STATUS":         90,
 		"PLAN_PURGE":               210,
+		"LIST_LAST_VERSION_BLOCKS": 230,
 		"FIND_NAMESPACE":           91,
 	}
 )
@@ -1293,7 +1296,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a0internal/metadata/journal/journalpb/webdav.proto\"\x93\x0f\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a0internal/metadata/journal/journalpb/webdav.proto\"\xb2\x0f\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1333,7 +1336,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\x123\n" +
 	"\x06caller\x18\xa0\x01 \x01(\v2\x1a.tessera.journal.v1.CallerR\x06caller\x12&\n" +
 	"\x0echecks_records\x18\xd2\x01 \x01(\bR\rchecksRecords\x12+\n" +
-	"\x11arrival_unix_nano\x18\xa1\x01 \x01(\x10R\x0farrivalUnixNano\"\xb6\x05\n" +
+	"\x11arrival_unix_nano\x18\xa1\x01 \x01(\x10R\x0farrivalUnixNano\"\xd5\x05\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1371,7 +1374,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\vPLAN_REPLAY\x10<\x12\x14\n" +
 	"\x10GET_SPLIT_STATUS\x10Z\x12\x0f\n" +
 	"\n" +
-	"PLAN_PURGE\x10\xd2\x01\x12\x12\n" +
+	"PLAN_PURGE\x10\xd2\x01\x12\x1d\n" +
+	"\x18LIST_LAST_VERSION_BLOCKS\x10\xe6\x01\x12\x12\n" +
 	"\x0eFIND_NAMESPACE\x10[\"\xc1\x0e\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
