@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -156,15 +157,26 @@ func (m *keyMatcher) findValues(key []byte) (values [][]byte) {
 	return values
 }
 
+// scanDistinctKeys yields the first pair of each key, as findValues requires. The caller checks the table's Err afterwards.
+func scanDistinctKeys(table *externalsort.Table) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		var previousKey []byte
+		for key, value := range table.Scan(nil, nil) {
+			if bytes.Equal(key, previousKey) {
+				continue
+			}
+			previousKey = append(previousKey[:0], key...)
+			if !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
 // joinBlocks calls visit once for each distinct block in references, with its packed locations.
 func joinBlocks(ctx context.Context, references, locations *externalsort.Table, visit func(ref block.Ref, packedLocations [][]byte) error) error {
 	matcher := newKeyMatcher(locations)
-	var previousKey []byte
-	for key := range references.Scan(nil, nil) {
-		if bytes.Equal(key, previousKey) {
-			continue
-		}
-		previousKey = append(previousKey[:0], key...)
+	for key := range scanDistinctKeys(references) {
 		found := matcher.findValues(key)
 		if err := cmp.Or(locations.Err(), ctx.Err()); err != nil {
 			return err

@@ -42,7 +42,7 @@ func (r *Repository) confirmPacks(ctx context.Context, expectedSorter *externals
 		return err
 	}
 	matcher := newKeyMatcher(listed)
-	for key, size := range expected.Scan(nil, nil) {
+	for key, size := range scanDistinctKeys(expected) { // A pack can be in several index objects.
 		if sizes := matcher.findValues(key); len(sizes) == 0 || !bytes.Equal(sizes[0], size) {
 			return cmp.Or(listed.Err(), fmt.Errorf("the repository does not list %s with its %d bytes; repeat the backup", objectID(key).getName(packDirectory), parsePackSize(size)))
 		}

@@ -199,6 +199,20 @@ func TestConcurrentBackupsWithoutALockAreBothWhole(t *testing.T) {
 	}
 }
 
+// A backup indexes the packs that a concurrent one has not indexed yet, and that one then indexes them too.
+func TestBackupSucceedsWithAPackInTwoIndexObjects(t *testing.T) {
+	cluster, store := newFakeCluster(), newMemoryStore()
+	cluster.addBlocks(30)
+	cluster.requireBackup(t, store)
+	firstObjects := maps.Clone(store.objects)
+	maps.DeleteFunc(store.objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, indexDirectory+"/") })
+	cluster.requireBackup(t, store)
+	maps.Copy(store.objects, firstObjects)
+
+	require.Zero(t, cluster.requireBackup(t, store).NewBlockCount)
+	requireRestoredBlocks(t, store, "", cluster.blocks)
+}
+
 func TestRefusedBackupWritesNothing(t *testing.T) {
 	cluster, base := newFakeCluster(), newMemoryStore()
 	cluster.addBlocks(3)
