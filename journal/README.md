@@ -194,6 +194,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Past measurements
 
+- [Where the time goes at the limits](time-at-the-limits.md)
 - [The baseline](baseline.md)
 - [The first release on one machine](first-release-performance.md). **Superseded** by [one-machine-comparison](one-machine-comparison.md).
 - [The first release on 400 storage nodes](first-release-scaling.md)
