@@ -147,13 +147,17 @@ func computeTimeout(byteCount int64) time.Duration {
 
 // runInParallel calls run for each item, parallelism at a time, until the first error.
 func runInParallel[T any](ctx context.Context, items []T, run func(context.Context, T) error) error {
+	return runWithParallelism(ctx, parallelism, items, run)
+}
+
+func runWithParallelism[T any](ctx context.Context, workerCount int, items []T, run func(context.Context, T) error) error {
 	queue := make(chan T, len(items))
 	for _, item := range items {
 		queue <- item
 	}
 	close(queue)
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(parallelism, len(items)) {
+	for range min(workerCount, len(items)) {
 		group.Go(func() error {
 			for item := range queue {
 				if err := ctx.Err(); err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -22,17 +21,21 @@ const (
 )
 
 func (g *Generator) newClient(token string, deviceIndex int, shared *link.Link) (*client.Client, error) {
+	return client.New(g.newClientConfig(token, deviceIndex, shared))
+}
+
+func (g *Generator) newClientConfig(token string, deviceIndex int, shared *link.Link) client.Config {
 	dial := newDialFunction(g.options.WorkerIndex, deviceIndex)
 	if shared != nil {
 		dial = shared.WrapDialFunction(dial)
 	}
-	return client.New(client.Config{
+	return client.Config{
 		Gateways: g.options.Gateways, Token: token, TLS: g.tlsConfig, Chunking: g.identity.Chunking,
 		RetryTimeout: requestTimeout, DialContext: dial,
 		OnCorruptBlock: func(err error) {
 			g.recorder.recordViolation(g.options.Workload.Groups[0].Name, history.NewViolation(history.ExactRead, "a gateway sent wrong bytes: %v", err))
 		},
-	})
+	}
 }
 
 // SetUp creates the users, devices, namespaces and initial files, and connects every device.
@@ -41,15 +44,15 @@ func (g *Generator) SetUp(ctx context.Context) error {
 	if g.identity, err = g.administrator.GetIdentity(ctx); err != nil {
 		return fmt.Errorf("contact the cluster: %w", err)
 	}
-	users := g.assignUsers()
+	users, requestCount := g.assignUsers(), g.countSetupRequests()
 	for _, phase := range []struct {
 		name string
 		run  func() error
 	}{
-		{"create users", func() error { return runInParallel(ctx, users, g.createUser) }},
-		{"create devices", func() error { return runInParallel(ctx, g.devices, g.createDevice) }},
-		{"create namespaces", func() error { return runInParallel(ctx, g.namespaces, g.createNamespace) }},
-		{"add members", func() error { return runInParallel(ctx, g.listMemberBatches(), addMembers) }},
+		{"create users", func() error { return runWithParallelism(ctx, requestCount, users, g.createUser) }},
+		{"create devices", func() error { return runWithParallelism(ctx, requestCount, g.devices, g.createDevice) }},
+		{"create namespaces", func() error { return runWithParallelism(ctx, requestCount, g.namespaces, g.createNamespace) }},
+		{"add members", func() error { return g.addMembers(ctx) }},
 		{"create initial files", func() error { return runInParallel(ctx, g.listInitialCommits(), createInitialFiles) }},
 		{"join remote namespaces", func() error { return runInParallel(ctx, g.namespaces, g.joinIfRemote) }},
 		{"connect owners", func() error { return runInParallel(ctx, g.deviceSets, connectOwner) }},
@@ -116,27 +119,6 @@ func (g *Generator) createNamespace(ctx context.Context, space *namespace) error
 		return err
 	}
 	return owner.SetMember(ctx, space.id, g.identity.User, api.RoleOwner)
-}
-
-// listMemberBatches groups the members so that an owner opens few connections.
-func (g *Generator) listMemberBatches() [][]*member {
-	var batches [][]*member
-	for _, space := range g.namespaces {
-		if !space.IsRemote {
-			batches = slices.AppendSeq(batches, slices.Chunk(space.members[1:], maxDeviceRequests))
-		}
-	}
-	return batches
-}
-
-func addMembers(ctx context.Context, members []*member) error {
-	space := members[0].namespace
-	for _, added := range members {
-		if err := space.members[0].client.SetMember(ctx, space.id, added.user, api.RoleEditor); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 type initialCommit struct {

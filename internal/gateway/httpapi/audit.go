@@ -41,8 +41,7 @@ func (h *Handler) flushAuditOutbox(ctx context.Context, call *call) error {
 }
 
 func (h *Handler) flushShardOutbox(ctx context.Context, shardIndex int) error {
-	relay := audit.Relay{Shards: h.shards, Log: h.accounts, Copier: h.revocations.Copier}
-	err := relay.FlushOutbox(ctx, shardIndex)
+	err := h.auditRelay.FlushOutbox(ctx, shardIndex)
 	if errors.Is(err, audit.ErrNotCopied) && h.shards.GetClusterVersion() >= 4 {
 		return revocations.NewNotCopiedProblem(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/accounts/audit"
 	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
 	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
@@ -69,6 +70,7 @@ type Handler struct {
 	isIsolatedFromAllShards func() bool
 
 	revocations *revocations.Log
+	auditRelay  audit.SharedRelay
 	maintenance *maintenance
 	admission   *admission.Controller
 	buffers     *admission.Budget
@@ -92,6 +94,7 @@ func NewHandler(config Config) *Handler {
 		measurementSlots: make(chan struct{}, maxConcurrentMeasurements),
 		detached:         newDetachedRequests(), announcements: config.Announcements, resolvedNames: newResolvedNames(),
 	}
+	h.auditRelay.Relay = audit.Relay{Shards: h.shards, Log: h.accounts, Copier: h.revocations.Copier}
 	h.channels, h.mux = channel.NewServer(h, channel.Config{
 		Buffers: config.Buffers, Admission: config.Admission, NewCommitHandler: h.newChannelCommits, IsInStorm: config.IsInStorm,
 	}), h.newMux()
