@@ -103,10 +103,17 @@ func startChannel(target *gateway, conn *websocket.Conn, output *batchWriter, is
 	return c
 }
 
-// openStream sends the message of stream once there is credit. On a closed channel the stream ends at once.
-func (c *channel) openStream(stream *channelStream) {
+// openStream sends the messages of streams once there is credit, in one write if they fit. On a closed channel the streams end at once.
+func (c *channel) openStream(streams ...*channelStream) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, stream := range streams {
+		c.addStreamLocked(stream)
+	}
+	c.spendCreditLocked()
+}
+
+func (c *channel) addStreamLocked(stream *channelStream) {
 	if stream.err = c.err; c.err != nil {
 		stream.onUpdate()
 		return
@@ -124,7 +131,6 @@ func (c *channel) openStream(stream *channelStream) {
 	stream.message.IsUrgent = stream.isWatch
 	waiting := c.getWaitingListLocked(stream)
 	*waiting = append(*waiting, stream)
-	c.spendCreditLocked()
 }
 
 func (c *channel) getWaitingListLocked(stream *channelStream) *[]*channelStream {

@@ -24,6 +24,8 @@ type channelWatch struct {
 	isInterrupted bool
 	// retryGroups holds the failed subscriptions by the text of their problem.
 	retryGroups map[string]*retryGroup
+	// due holds the subscriptions for which openStreams opens a stream.
+	due []*subscription
 }
 
 // run returns nil when ctx ends or the client has left the channel.
@@ -40,6 +42,9 @@ func (w *channelWatch) run(ctx context.Context) error {
 			if err := w.updateSubscription(current); err != nil || ctx.Err() != nil {
 				return err
 			}
+		}
+		if err := w.openStreams(); err != nil {
+			return err
 		}
 		if w.channel.isRetired.Load() {
 			return nil
@@ -93,19 +98,34 @@ func (w *channelWatch) updateSubscription(current *subscription) error {
 	case current.stream != nil:
 		return w.readStream(current)
 	case current.isRetryDue():
+		w.setConfirmed(current, false)
+		w.due = append(w.due, current)
+	}
+	return nil
+}
+
+// openStreams sends the requests in one message, which the gateway authorizes and answers as one.
+func (w *channelWatch) openStreams() error {
+	if len(w.due) == 0 {
+		return nil
+	}
+	due, watcher := w.due, w.Watcher
+	streams := make([]*channelStream, 0, len(due))
+	w.due = nil
+	defer func() { w.channel.openStream(streams...) }()
+	for _, current := range due {
 		call := newWatchRequest(current)
 		if w.handler.WillDownload && w.handler.OnAnnouncement != nil {
 			call.accept = devicewire.AcceptAnnouncements
 		} else if w.handler.WillDownload {
 			call.accept = devicewire.AcceptPush
 		}
-		head, cost := call.encodeHead()
-		if w.setConfirmed(current, false); head == nil {
-			return w.handleRefusal(current, api.NewProblem(api.CodeInvalidRequest, "history ID of the cursor has %d bytes", len(current.cursor.HistoryID)))
+		if head, cost := call.encodeHead(); head != nil {
+			current.stream = &channelStream{message: devicewire.Message{Head: head}, cost: cost, isWatch: true, onUpdate: func() { watcher.enqueue(current) }}
+			streams = append(streams, current.stream)
+		} else if err := w.handleRefusal(current, api.NewProblem(api.CodeInvalidRequest, "history ID of the cursor has %d bytes", len(current.cursor.HistoryID))); err != nil {
+			return err
 		}
-		watcher := w.Watcher
-		current.stream = &channelStream{message: devicewire.Message{Head: head}, cost: cost, isWatch: true, onUpdate: func() { watcher.enqueue(current) }}
-		w.channel.openStream(current.stream)
 	}
 	return nil
 }

@@ -45,6 +45,10 @@ func (j shardJournal) ReadHead(ctx context.Context, user string, id api.Namespac
 	return j.files.ReadHead(ctx, shard.Scope{Namespace: id, User: user})
 }
 
+func (j shardJournal) ReadHeads(ctx context.Context, shardIndex int, scopes []shard.Scope) ([]shard.Head, error) {
+	return j.files.ReadHeads(ctx, shardIndex, scopes)
+}
+
 func (j shardJournal) ReadEntries(ctx context.Context, user string, id api.NamespaceID, afterSeq uint64, limit int) ([][]byte, error) {
 	page, err := j.ReadJournal(ctx, shard.Scope{Namespace: id, User: user}, api.Seq(afterSeq), limit, catchUpPageBytes)
 	j.verifyStreams()
@@ -59,6 +63,7 @@ func (g *Gateway) newHub(ctx context.Context, shards *shard.Client) *fanout.Hub 
 		FeedTimeout:           feedTimeout,
 		MaxCoalescingInterval: maxCoalescingInterval,
 		GetGroups:             g.control.Accounts.GetUserGroups,
+		IsIsolated:            g.isIsolated,
 	})
 	g.control.Accounts.OnGroupRemoval(func(isAffected map[string]bool) {
 		g.files.ForgetAllEditors()

@@ -40,6 +40,16 @@ type device struct {
 }
 
 func startDevice(t *testing.T, cluster *testcluster.Cluster, token string, gateways ...string) *device {
+	d := newDevice(t, cluster, token, gateways...)
+	d.startWatcher(t)
+	return d
+}
+
+func (d *device) startWatcher(t *testing.T) {
+	go func() { d.watchResult <- d.watcher.Run(t.Context()) }()
+}
+
+func newDevice(t *testing.T, cluster *testcluster.Cluster, token string, gateways ...string) *device {
 	d := &device{watchResult: make(chan error, 1), seqs: map[api.NamespaceID]api.Seq{}, refusals: map[api.NamespaceID]error{}}
 	tlsConfig, err := client.LoadTLSConfig(cluster.CAFile)
 	require.NoError(t, err)
@@ -69,7 +79,6 @@ func startDevice(t *testing.T, cluster *testcluster.Cluster, token string, gatew
 			d.refusals[namespace] = err
 		},
 	})
-	go func() { d.watchResult <- d.watcher.Run(t.Context()) }()
 	return d
 }
 

@@ -35,6 +35,8 @@ type connection struct {
 	// commits is created by the first commit, because most devices only watch.
 	commits     CommitHandler
 	commitsOnce sync.Once
+	// batchedWatches holds the watch requests of the current message. The goroutine that reads owns it.
+	batchedWatches []*Stream
 
 	mutex   sync.Mutex
 	queue   devicewire.Queue
@@ -51,11 +53,14 @@ type connection struct {
 
 func (c *connection) readFrames() {
 	defer c.release()
-	reader := devicewire.NewReader(c.conn)
+	reader := devicewire.NewNotifyingReader(c.conn, c.startWatchBatch)
 	for {
 		header, err := reader.ReadHeader()
 		if err != nil {
 			return
+		}
+		if header.Kind == devicewire.KindData { // The rest of the message may take long on a slow link.
+			c.startWatchBatch()
 		}
 		payload := bufferpool.Get(header.Length)
 		if err = reader.ReadPayload(payload); err == nil {
@@ -100,22 +105,31 @@ func (c *connection) openStreamLocked(id uint32, payload []byte) error {
 	}
 	stream := &Stream{connection: c, head: head, missingByteCount: head.BodySize, holdsCredit: true}
 	stream.message.StreamID = id
-	stream.ctx, stream.cancel = context.WithCancel(context.Background())
-	if head.BodySize > files.UnreservedBytes {
-		stream.isReserved = c.server.config.Buffers.TryAcquireUrgent(c.user, int64(head.BodySize))
+	c.streams[id] = stream
+	c.requestCount++
+	c.moveIfShedLocked()
+	if c.server.isBatched(&head) {
+		stream.cancel, c.lastReceiveTime, c.batchedWatches = func() {}, c.server.readClock(), append(c.batchedWatches, stream)
+	} else {
+		c.startBodyLocked(stream)
 	}
-	if stream.isReserved || head.BodySize <= files.UnreservedBytes {
-		stream.body = bufferpool.Get(head.BodySize)[:0]
+	c.dueTime.Store(min(c.dueTime.Load(), int64(c.lastReceiveTime+devicewire.BusyHeartbeatInterval)))
+	return nil
+}
+
+func (c *connection) startBodyLocked(stream *Stream) {
+	stream.ctx, stream.cancel = context.WithCancel(context.Background())
+	bodySize := stream.head.BodySize
+	if bodySize > files.UnreservedBytes {
+		stream.isReserved = c.server.config.Buffers.TryAcquireUrgent(c.user, int64(bodySize))
+	}
+	if stream.isReserved || bodySize <= files.UnreservedBytes {
+		stream.body = bufferpool.Get(bodySize)[:0]
 	} else {
 		stream.isRefused = true
 	}
-	c.streams[id] = stream
-	c.requestCount++
 	c.receivingCount++
-	c.moveIfShedLocked()
 	c.receiveBodyLocked(stream, nil)
-	c.dueTime.Store(min(c.dueTime.Load(), int64(c.lastReceiveTime+devicewire.BusyHeartbeatInterval)))
-	return nil
 }
 
 func (c *connection) receiveBodyLocked(stream *Stream, data []byte) {

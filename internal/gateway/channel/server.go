@@ -53,6 +53,8 @@ type Config struct {
 	Admission *admission.Controller
 	// NewCommitHandler takes the Authorization field of a channel. If it is nil, commits are served like other requests.
 	NewCommitHandler func(authorization []string) CommitHandler
+	// ServeWatches may block. If it is nil, each watch request is served separately.
+	ServeWatches func(ctx context.Context, batch *WatchBatch)
 	// IsInStorm reports that many devices are still connecting.
 	IsInStorm func() bool
 }

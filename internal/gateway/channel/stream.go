@@ -26,7 +26,7 @@ var (
 type Stream struct {
 	connection *connection
 	head       devicewire.RequestHead
-	ctx        context.Context // ends when the stream is aborted
+	ctx        context.Context // ends when the stream is aborted; nil in a WatchBatch
 	cancel     context.CancelFunc
 
 	// Owned by the handler once the body is complete.

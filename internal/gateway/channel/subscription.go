@@ -29,7 +29,7 @@ type subscription struct {
 
 // Subscribe sends the response head, and then the entries of source as the body. It starts or discards source. pusher may be nil.
 func (s *Stream) Subscribe(source *fanout.Stream, pusher *Pusher) error {
-	c, sink := s.connection, &subscription{stream: s, source: source, pusher: pusher, credit: devicewire.SubscriptionWindow}
+	c, sink := s.connection, newSubscription(s, source, pusher)
 	c.mutex.Lock()
 	streamCount := len(c.streams)
 	c.mutex.Unlock()
@@ -44,12 +44,21 @@ func (s *Stream) Subscribe(source *fanout.Stream, pusher *Pusher) error {
 		source.Discard()
 		return nil
 	}
-	s.message.IsUrgent, s.message.OnSent = true, sink.wakeLocked
-	if pusher != nil && pusher.SubscribeAnnouncements != nil {
-		sink.unsubscribeAnnouncements = pusher.SubscribeAnnouncements(sink)
-	}
-	source.Start(sink)
+	sink.startLocked()
 	return nil
+}
+
+func newSubscription(stream *Stream, source *fanout.Stream, pusher *Pusher) *subscription {
+	return &subscription{stream: stream, source: source, pusher: pusher, credit: devicewire.SubscriptionWindow}
+}
+
+// startLocked follows the response head.
+func (s *subscription) startLocked() {
+	s.stream.message.IsUrgent, s.stream.message.OnSent = true, s.wakeLocked
+	if s.pusher != nil && s.pusher.SubscribeAnnouncements != nil {
+		s.unsubscribeAnnouncements = s.pusher.SubscribeAnnouncements(s)
+	}
+	s.source.Start(s)
 }
 
 func (s *subscription) isWritableLocked() bool { return s.credit > 0 && !s.stream.message.IsQueued() }
@@ -107,5 +116,10 @@ func (s *subscription) Close() {
 		s.unsubscribeAnnouncements()
 	}
 	s.stream.resetLocked(s.source.GetCloseReason())
-	c.flushLocked()
+	// Subscriptions tend to end together, so their frames share a write: that of the last one, or the next heartbeat.
+	if len(c.streams) == 0 || len(c.queue.Control) >= devicewire.MaxPayloadSize {
+		c.flushLocked()
+	} else if len(c.queue.Control) > 0 {
+		c.dueTime.Store(0)
+	}
 }

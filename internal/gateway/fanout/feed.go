@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/batching"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
@@ -29,6 +30,7 @@ type feed struct {
 	// filter selects the namespaces of mu.topics, and changes under mu.
 	filter           *shard.FeedFilter
 	confirmationTime atomic.Pointer[time.Time]
+	headChecks       batching.Queue[headCheck]
 
 	mu struct {
 		sync.RWMutex
@@ -39,6 +41,7 @@ type feed struct {
 func newFeed(hub *Hub, shardIndex int) *feed {
 	feed := &feed{hub: hub, shardIndex: shardIndex, filter: shard.NewFeedFilter()}
 	feed.confirmationTime.Store(new(time.Now()))
+	feed.headChecks = batching.Queue[headCheck]{RunBatch: feed.verifyStreams, MaxLength: maxHeadsPerRead, MaxDelay: headReadCheckInterval}
 	feed.mu.topics = make(map[api.NamespaceID]*topic)
 	return feed
 }

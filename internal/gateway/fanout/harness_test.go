@@ -70,6 +70,17 @@ func (h *harness) ReadHead(_ context.Context, user string, namespace api.Namespa
 	return shard.Head{Seq: uint64(len(entries)), LastPurgeSeq: h.lastPurgeSeq.Load(), Shard: int(h.owner.Load())}, err
 }
 
+func (h *harness) ReadHeads(ctx context.Context, _ int, scopes []shard.Scope) ([]shard.Head, error) {
+	heads := make([]shard.Head, len(scopes))
+	for index, scope := range scopes {
+		if head, err := h.ReadHead(ctx, scope.User, scope.Namespace); err == nil {
+			head.Role = api.RoleEditor
+			heads[index] = head
+		}
+	}
+	return heads, nil
+}
+
 func (h *harness) ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64, limit int) ([][]byte, error) {
 	if h.partitionEnd != nil {
 		select {

@@ -50,6 +50,8 @@ type Journal interface {
 	GetShard(namespace api.NamespaceID) int
 	// ReadHead returns the end of the namespace's journal, linearizably.
 	ReadHead(ctx context.Context, user string, namespace api.NamespaceID) (shard.Head, error)
+	// ReadHeads is shard.Client.GetHeads. Its errors say nothing about access.
+	ReadHeads(ctx context.Context, shardIndex int, scopes []shard.Scope) ([]shard.Head, error)
 	// ReadEntries returns a page of at most limit encoded entries that starts at afterSeq+1, linearizably.
 	ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64, limit int) ([][]byte, error)
 }
@@ -67,6 +69,8 @@ type Config struct {
 	MaxCoalescingInterval time.Duration
 	// GetGroups is nil if no user has a group.
 	GetGroups shard.GroupSource
+	// IsIsolated reports whether a shard is unreachable in either direction. Only OpenEach calls it.
+	IsIsolated func(shardIndex int) bool
 }
 
 // Stats holds a Hub's gauges and cumulative counters.
@@ -189,7 +193,8 @@ func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cu
 	}
 }
 
-func (h *Hub) tryOpen(ctx context.Context, identity Identity, encoding Encoding, cursors []api.Cursor) (*Stream, error) {
+// subscribeStream returns a stream whose subscriptions are not verified yet.
+func (h *Hub) subscribeStream(identity Identity, encoding Encoding, cursors []api.Cursor) (*Stream, error) {
 	for _, cursor := range cursors {
 		if problem := h.getFeed(h.config.Journal.GetShard(cursor.Namespace)).checkConfirmation(time.Now()); problem != nil {
 			return nil, problem
@@ -213,6 +218,14 @@ func (h *Hub) tryOpen(ctx context.Context, identity Identity, encoding Encoding,
 		feed := h.getFeed(h.config.Journal.GetShard(cursor.Namespace))
 		stream.subscriptions[index] = subscription{topic: feed.subscribe(cursor.Namespace, stream), seq: uint64(cursor.Seq)}
 	}
+	return stream, nil
+}
+
+func (h *Hub) tryOpen(ctx context.Context, identity Identity, encoding Encoding, cursors []api.Cursor) (*Stream, error) {
+	stream, err := h.subscribeStream(identity, encoding, cursors)
+	if err != nil {
+		return nil, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxHeadReads)
 	for index := range stream.subscriptions {
@@ -228,31 +241,37 @@ func (h *Hub) tryOpen(ctx context.Context, identity Identity, encoding Encoding,
 func (h *Hub) verifySubscription(ctx context.Context, stream *Stream, index int) error {
 	user, subscription := stream.identity.User, stream.subscriptions[index]
 	topic := subscription.topic
-	// An earlier head could precede entries that the feed has filtered out.
-	select {
-	case <-topic.selected:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := topic.waitUntilSelected(ctx); err != nil {
+		return err
 	}
 	head, err := h.config.Journal.ReadHead(ctx, user, topic.namespace)
 	if err != nil {
 		return err
 	}
-	// A head from the feed's shard precedes any split of the namespace, which the feed will then report.
-	if head.Shard != topic.feed.shardIndex {
-		return errNamespaceMoved
+	isCurrent, err := subscription.applyHead(head)
+	if err != nil {
+		return err
 	}
-	if subscription.seq > head.Seq {
-		return newFutureCursorProblem(topic.namespace, subscription.seq, head.Seq)
-	}
-	topic.applyPurge(head.LastPurgeSeq) // The feed may not have reported it yet.
-	if !topic.initialize(head.Seq) {    // The user may have been removed between head and a concurrent read.
+	if !isCurrent { // The user may have been removed between head and a concurrent read.
 		if head, err = h.config.Journal.ReadHead(ctx, user, topic.namespace); err == nil && head.Shard != topic.feed.shardIndex {
 			return errNamespaceMoved
 		}
 	}
 	stream.recordAccessCheck(index, head.FeedPosition)
 	return err
+}
+
+// applyHead takes a head that was read after topic.waitUntilSelected, and returns the result of topic.initialize.
+func (s *subscription) applyHead(head shard.Head) (isCurrent bool, err error) {
+	// A head from the feed's shard precedes any split of the namespace, which the feed will then report.
+	if head.Shard != s.topic.feed.shardIndex {
+		return false, errNamespaceMoved
+	}
+	if s.seq > head.Seq {
+		return false, newFutureCursorProblem(s.topic.namespace, s.seq, head.Seq)
+	}
+	s.topic.applyPurge(head.LastPurgeSeq) // The feed may not have reported it yet.
+	return s.topic.initialize(head.Seq), nil
 }
 
 // CloseStreams ends every stream whose identity matches, and sends reason as its

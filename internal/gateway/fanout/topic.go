@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -122,6 +123,16 @@ func (t *topic) trimRingLocked() {
 func (t *topic) dropOldestLocked(count int) {
 	t.addRingBytesLocked(-sumMemorySizes(t.mu.ring[:count]))
 	t.mu.ring = t.mu.ring[count:]
+}
+
+// waitUntilSelected precedes the read of a head. An earlier head could precede entries that the feed has filtered out.
+func (t *topic) waitUntilSelected(ctx context.Context) error {
+	select {
+	case <-t.selected:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // initialize records headSeq, which was read linearizably after selected was closed, unless a head is

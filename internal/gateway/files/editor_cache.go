@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	editorCacheLength = 1 << 17
+	// editorCacheLength holds the subscriptions of 15,000 devices with 30 namespaces each.
+	editorCacheLength = 1 << 19
 	// namespaceVersionCount is the number of counters that all namespaces share by their IDs.
 	namespaceVersionCount = 1 << 12
 	// maxFeedAge is how long a shard's entries are valid after a confirmation of its feed. It is below the revocation bound of 5 s.
@@ -92,6 +93,13 @@ func (e *editorCache) applyFeedBatch(shardIndex int, batch *shard.FeedBatch, now
 	e.feeds.Store(shardIndex, state)
 }
 
+// recordRole takes the role that a read has returned, and the version from before that read.
+func (e *editorCache) recordRole(scope shard.Scope, role api.Role, version editorVersion) {
+	if role == api.RoleEditor || role == api.RoleOwner {
+		e.entries.Add(editorKey{scope.Namespace, scope.User}, version)
+	}
+}
+
 // recordOutcome removes the caller if err refuses its role.
 func (e *editorCache) recordOutcome(scope shard.Scope, err error) {
 	if code := api.GetCode(err); code == api.CodeForbidden || code == api.CodeNamespaceNotFound {
@@ -108,10 +116,23 @@ func (s *Service) ApplyFeedBatch(shardIndex int, batch *shard.FeedBatch) {
 func (s *Service) ReadHead(ctx context.Context, scope shard.Scope) (shard.Head, error) {
 	version, _ := s.editors.getVersion(s.shards.GetShard(scope.Namespace), scope.Namespace, time.Now())
 	head, err := s.shards.GetHead(ctx, scope)
-	if err == nil && head.Role != api.RoleViewer {
-		s.editors.entries.Add(editorKey{scope.Namespace, scope.User}, version)
+	if err == nil {
+		s.editors.recordRole(scope, head.Role, version)
 	}
 	return head, err
+}
+
+// ReadHeads is shard.Client.GetHeads that caches the roles as ReadHead does.
+func (s *Service) ReadHeads(ctx context.Context, shardIndex int, scopes []shard.Scope) ([]shard.Head, error) {
+	now, versions := time.Now(), make([]editorVersion, len(scopes))
+	for index, scope := range scopes {
+		versions[index], _ = s.editors.getVersion(shardIndex, scope.Namespace, now)
+	}
+	heads, err := s.shards.GetHeads(ctx, shardIndex, scopes)
+	for index, head := range heads {
+		s.editors.recordRole(scopes[index], head.Role, versions[index])
+	}
+	return heads, err
 }
 
 // RequireEditor checks the role for a request that does not otherwise reach the shard.

@@ -96,7 +96,7 @@ func NewHandler(config Config) *Handler {
 	}
 	h.auditRelay.Relay = audit.Relay{Shards: h.shards, Log: h.accounts, Copier: h.revocations.Copier}
 	h.channels, h.mux = channel.NewServer(h, channel.Config{
-		Buffers: config.Buffers, Admission: config.Admission, NewCommitHandler: h.newChannelCommits, IsInStorm: config.IsInStorm,
+		Buffers: config.Buffers, Admission: config.Admission, NewCommitHandler: h.newChannelCommits, ServeWatches: h.serveWatchBatch, IsInStorm: config.IsInStorm,
 	}), h.newMux()
 	return h
 }

@@ -14,8 +14,37 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 )
 
-func init() {
-	registerEndpoint(endpoint{pattern: "GET /v1/watch", allowsLimitedDevice: true, parameters: []string{"cursor"}, handle: bindHandler(fileEndpoints.watchNamespaces), isUnlimited: true})
+var watchParameters = []string{"cursor"}
+
+func init() { registerEndpoint(newWatchEndpoint(fileEndpoints.watchNamespaces)) }
+
+func newWatchEndpoint(handle func(fileEndpoints, context.Context, *call) error) endpoint {
+	return endpoint{pattern: "GET /v1/watch", allowsLimitedDevice: true, parameters: watchParameters, handle: bindHandler(handle), isUnlimited: true}
+}
+
+func (c *call) getWatcherIdentity() fanout.Identity {
+	return fanout.Identity{User: c.identity.User, DeviceID: c.identity.DeviceID}
+}
+
+// reauthorizeWatch follows the opening of a stream, because a revocation or a new history before that did not see the stream.
+func (h fileEndpoints) reauthorizeWatch(ctx context.Context, call *call, historyID string) error {
+	if _, err := h.authenticate(ctx, call.request); err != nil {
+		return err
+	}
+	return h.checkHistoryID(historyID)
+}
+
+// newRequestedPusher returns nil unless accept asks for pushed blocks.
+func (h fileEndpoints) newRequestedPusher(call *call, accept string, namespace api.NamespaceID) *channel.Pusher {
+	if accept != devicewire.AcceptPush && accept != devicewire.AcceptAnnouncements {
+		return nil
+	}
+	user := call.identity.User
+	pusher := h.newPusher(call.identity.DeviceID, files.Request{Scope: newScope(call.identity, namespace), User: user})
+	if accept == devicewire.AcceptAnnouncements {
+		pusher.SubscribeAnnouncements = func(sink announcements.Sink) func() { return h.announcements.Subscribe(namespace, user, sink) }
+	}
+	return pusher
 }
 
 func (h fileEndpoints) watchNamespaces(ctx context.Context, call *call) error {
@@ -31,15 +60,11 @@ func (h fileEndpoints) watchNamespaces(ctx context.Context, call *call) error {
 	} else if strings.Contains(call.request.Header.Get("Accept"), api.MediaTypeWatch) {
 		encoding, contentType = fanout.CompactFrames, api.MediaTypeWatch
 	}
-	stream, err := h.hub.Open(ctx, fanout.Identity{User: call.identity.User, DeviceID: call.identity.DeviceID}, encoding, cursors)
+	stream, err := h.hub.Open(ctx, call.getWatcherIdentity(), encoding, cursors)
 	if err != nil {
 		return err
 	}
-	// A revocation or a new history before Open did not see this stream.
-	if _, err = h.authenticate(ctx, call.request); err == nil {
-		err = h.checkHistoryID(historyID)
-	}
-	if err != nil || call.request.Method == http.MethodHead {
+	if err = h.reauthorizeWatch(ctx, call, historyID); err != nil || call.request.Method == http.MethodHead {
 		stream.Discard()
 		return err
 	}
@@ -51,17 +76,25 @@ func (h fileEndpoints) watchNamespaces(ctx context.Context, call *call) error {
 	call.watchdog.stop()
 	if isOnChannel {
 		var pusher *channel.Pusher
-		if accept := call.request.Header.Get("Accept"); (accept == devicewire.AcceptPush || accept == devicewire.AcceptAnnouncements) && len(cursors) == 1 {
-			pusher = h.newPusher(call.identity.DeviceID, files.Request{Scope: newScope(call.identity, cursors[0].Namespace), User: call.identity.User})
-			if namespace, user := cursors[0].Namespace, call.identity.User; accept == devicewire.AcceptAnnouncements {
-				pusher.SubscribeAnnouncements = func(sink announcements.Sink) func() { return h.announcements.Subscribe(namespace, user, sink) }
-			}
+		if len(cursors) == 1 {
+			pusher = h.newRequestedPusher(call, call.request.Header.Get("Accept"), cursors[0].Namespace)
 		}
 		return channelStream.Subscribe(stream, pusher)
 	}
 	stream.EnableEventIDs(historyID)
 	httpstream.Serve(call.writer, call.request, stream)
 	return nil
+}
+
+func (h fileEndpoints) parseCursor(call *call, text string) (api.Cursor, error) {
+	cursor, err := api.ParseCursor(text)
+	if err == nil {
+		err = call.checkNamespaceLimit(cursor.Namespace)
+	}
+	if err == nil {
+		err = h.checkHistoryID(cursor.HistoryID)
+	}
+	return cursor, err
 }
 
 func (h fileEndpoints) parseCursors(ctx context.Context, call *call) ([]api.Cursor, error) {
@@ -72,18 +105,12 @@ func (h fileEndpoints) parseCursors(ctx context.Context, call *call) ([]api.Curs
 	cursors := make([]api.Cursor, 0, len(texts))
 	isWatched := make(map[api.NamespaceID]bool, len(texts))
 	for _, text := range texts {
-		cursor, err := api.ParseCursor(text)
+		cursor, err := h.parseCursor(call, text)
 		if err != nil {
-			return nil, err
-		}
-		if err := call.checkNamespaceLimit(cursor.Namespace); err != nil {
 			return nil, err
 		}
 		if isWatched[cursor.Namespace] {
 			return nil, api.NewProblem(api.CodeInvalidRequest, "namespace %s has more than one cursor", cursor.Namespace)
-		}
-		if err := h.checkHistoryID(cursor.HistoryID); err != nil {
-			return nil, err
 		}
 		call.watchdog.monitorShard(h.shards.GetShard(cursor.Namespace))
 		if cursor.Seq == 0 { // A namespace with entries exists.

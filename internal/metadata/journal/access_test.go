@@ -40,7 +40,8 @@ func TestEveryNamespaceQueryRefusesNonMembers(t *testing.T) {
 		case journalpb.Query_UNSPECIFIED, journalpb.Query_LIST_NAMESPACES, journalpb.Query_PREVIEW_COMMIT,
 			journalpb.Query_LIST_REFERENCES, journalpb.Query_FIND_REVISIONS, journalpb.Query_LIST_AUDIT_RECORDS,
 			journalpb.Query_FILTER_REFERENCED_BLOCKS, journalpb.Query_LIST_LOST_BLOCKS, journalpb.Query_GET_ACCOUNT_VERSION, journalpb.Query_PLAN_REPLAY,
-			journalpb.Query_GET_SPLIT_STATUS, journalpb.Query_FIND_NAMESPACE, journalpb.Query_LIST_ALL_NAMESPACES:
+			journalpb.Query_GET_SPLIT_STATUS, journalpb.Query_FIND_NAMESPACE, journalpb.Query_LIST_ALL_NAMESPACES,
+			journalpb.Query_GET_HEADS: // See TestHeadsEqualThoseOfSingleReads.
 			continue
 		}
 		answer, err := f.transport.Query(f.ctx, 0, &journalpb.Query{Type: queryType, Namespace: uint64(f.owner.Namespace), User: "nina", Path: "f"})

@@ -57,7 +57,7 @@ func checkQueryOwnership(status *journalpb.SplitStatus, query *journalpb.Query) 
 	switch query.GetType() {
 	case journalpb.Query_UNSPECIFIED, journalpb.Query_GET_SPLIT_STATUS, journalpb.Query_LIST_AUDIT_RECORDS:
 		return nil
-	case journalpb.Query_GET_ACCOUNT_VERSION:
+	case journalpb.Query_GET_ACCOUNT_VERSION, journalpb.Query_GET_HEADS:
 		return checkActive(status)
 	case journalpb.Query_LIST_NAMESPACES, journalpb.Query_LIST_ALL_NAMESPACES, journalpb.Query_LIST_REFERENCES, journalpb.Query_FIND_REVISIONS,
 		journalpb.Query_FILTER_REFERENCED_BLOCKS, journalpb.Query_LIST_LOST_BLOCKS:

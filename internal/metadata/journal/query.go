@@ -44,6 +44,8 @@ func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *n
 		listFurtherNamespaces(state, query, answer)
 	case journalpb.Query_LIST_ALL_NAMESPACES:
 		listAllNamespaces(state, query, answer)
+	case journalpb.Query_GET_HEADS:
+		readHeads(state, checked.shard, query, answer)
 	case journalpb.Query_GET_ACCOUNT_VERSION:
 		answer.Seq = getAccountVersion(state, query.HistoryId)
 	case journalpb.Query_LIST_REFERENCES:

@@ -134,7 +134,7 @@ func (s *Service) selectQueue(query *journalpb.Query) chan<- pendingQuery {
 	switch query.GetType() {
 	case journalpb.Query_FIND_MISSING_BLOCKS, journalpb.Query_PREVIEW_COMMIT:
 		return s.saveReads
-	case journalpb.Query_READ_JOURNAL:
+	case journalpb.Query_READ_JOURNAL, journalpb.Query_GET_HEADS:
 		return s.journalReads
 	case journalpb.Query_SEARCH_NAMES:
 		return s.searches
@@ -160,6 +160,8 @@ func isPointQuery(query *journalpb.Query) bool {
 	switch query.GetType() {
 	case journalpb.Query_GET_NAMESPACE, journalpb.Query_GET_SUMMARY, journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE, journalpb.Query_READ_PAGE, journalpb.Query_GET_ACCOUNT_VERSION:
 		return true
+	case journalpb.Query_GET_HEADS:
+		return 2*len(query.Heads) <= maxPointQueryCost // A member and a head for each.
 	case journalpb.Query_FIND_MISSING_BLOCKS:
 		return len(query.Blocks) <= maxPointQueryCost*block.PackedRefSize
 	case journalpb.Query_PREVIEW_COMMIT:

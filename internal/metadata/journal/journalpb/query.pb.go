@@ -56,6 +56,7 @@ const (
 	Query_DESCRIBE_WEBDAV          Query_Type = 190 // Added in version 4.
 	Query_GET_ACCOUNT_VERSION      Query_Type = 70  // Added in version 4. Answer.seq has that of history_id.
 	Query_PLAN_REPLAY              Query_Type = 60
+	Query_GET_HEADS                Query_Type = 250 // Added in version 5.
 	Query_GET_SPLIT_STATUS         Query_Type = 90  // Added in version 4.
 	Query_PLAN_PURGE               Query_Type = 210 // Added in version 5. The answer has the last state of the file that command would purge.
 	Query_LIST_LAST_VERSION_BLOCKS Query_Type = 230 // Added in version 5. seq is the revision of the previous answer, or 0 for the first.
@@ -97,6 +98,7 @@ var (
 		190: "DESCRIBE_WEBDAV",
 		70:  "GET_ACCOUNT_VERSION",
 		60:  "PLAN_REPLAY",
+		250: "GET_HEADS",
 		90:  "GET_SPLIT_STATUS",
 		210: "PLAN_PURGE",
 		230: "LIST_LAST_VERSION_BLOCKS",
@@ -135,6 +137,7 @@ var (
 		"DESCRIBE_WEBDAV":          190,
 		"GET_ACCOUNT_VERSION":      70,
 		"PLAN_REPLAY":              60,
+		"GET_HEADS":                250,
 		"GET_SPLIT_STATUS":         90,
 		"PLAN_PURGE":               210,
 		"LIST_LAST_VERSION_BLOCKS": 230,
@@ -204,8 +207,9 @@ type Query struct {
 	ListsRestorable bool               `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"` // For LIST_DELETED.
 	FurtherUsers    []string           `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`           // For LIST_NAMESPACES, from version 4. Their memberships name their user.
 	// For LIST_NAMESPACES, LIST_REFERENCES, FIND_REVISIONS, FILTER_REFERENCED_BLOCKS and LIST_LOST_BLOCKS.
-	Coverage *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	Caller   *Caller   `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
+	Coverage *Coverage      `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Caller   *Caller        `protobuf:"bytes,160,opt,name=caller,proto3" json:"caller,omitempty"`
+	Heads    []*HeadRequest `protobuf:"bytes,250,rep,name=heads,proto3" json:"heads,omitempty"` // For GET_HEADS.
 	// Makes a FIND_REVISIONS without hashes return damaged_records. A release before version 5 then finds nothing.
 	ChecksRecords   bool  `protobuf:"varint,210,opt,name=checks_records,json=checksRecords,proto3" json:"checks_records,omitempty"`
 	ArrivalUnixNano int64 `protobuf:"fixed64,161,opt,name=arrival_unix_nano,json=arrivalUnixNano,proto3" json:"arrival_unix_nano,omitempty"` // The replica sets it to the cluster's time, by which memberships expire.
@@ -460,6 +464,13 @@ func (x *Query) GetCaller() *Caller {
 	return nil
 }
 
+func (x *Query) GetHeads() []*HeadRequest {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
 func (x *Query) GetChecksRecords() bool {
 	if x != nil {
 		return x.ChecksRecords
@@ -512,6 +523,7 @@ type Answer struct {
 	RoleVersions         *RoleVersions     `protobuf:"bytes,60,opt,name=role_versions,json=roleVersions,proto3" json:"role_versions,omitempty"`
 	ReplayCommand        *Command          `protobuf:"bytes,61,opt,name=replay_command,json=replayCommand,proto3" json:"replay_command,omitempty"` // For PLAN_REPLAY. Absent if the revocation is in effect.
 	SplitStatus          *SplitStatus      `protobuf:"bytes,90,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
+	Heads                []*HeadAnswer     `protobuf:"bytes,250,rep,name=heads,proto3" json:"heads,omitempty"`                                               // For GET_HEADS, in the order of the query, together with feed_position.
 	GroupMemberships     []*Membership     `protobuf:"bytes,160,rep,name=group_memberships,json=groupMemberships,proto3" json:"group_memberships,omitempty"` // For LIST_MEMBERS. Each user is the principal of a group.
 	DamagedRecords       []*DamagedRecord  `protobuf:"bytes,210,rep,name=damaged_records,json=damagedRecords,proto3" json:"damaged_records,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -775,6 +787,13 @@ func (x *Answer) GetReplayCommand() *Command {
 func (x *Answer) GetSplitStatus() *SplitStatus {
 	if x != nil {
 		return x.SplitStatus
+	}
+	return nil
+}
+
+func (x *Answer) GetHeads() []*HeadAnswer {
+	if x != nil {
+		return x.Heads
 	}
 	return nil
 }
@@ -1296,7 +1315,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a0internal/metadata/journal/journalpb/webdav.proto\"\xb2\x0f\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a8internal/metadata/journal/journalpb/administration.proto\x1a0internal/metadata/journal/journalpb/caller.proto\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/heads.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\x1a0internal/metadata/journal/journalpb/webdav.proto\"\xfa\x0f\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1334,9 +1353,10 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\x12#\n" +
 	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\x128\n" +
 	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\x123\n" +
-	"\x06caller\x18\xa0\x01 \x01(\v2\x1a.tessera.journal.v1.CallerR\x06caller\x12&\n" +
+	"\x06caller\x18\xa0\x01 \x01(\v2\x1a.tessera.journal.v1.CallerR\x06caller\x126\n" +
+	"\x05heads\x18\xfa\x01 \x03(\v2\x1f.tessera.journal.v1.HeadRequestR\x05heads\x12&\n" +
 	"\x0echecks_records\x18\xd2\x01 \x01(\bR\rchecksRecords\x12+\n" +
-	"\x11arrival_unix_nano\x18\xa1\x01 \x01(\x10R\x0farrivalUnixNano\"\xd5\x05\n" +
+	"\x11arrival_unix_nano\x18\xa1\x01 \x01(\x10R\x0farrivalUnixNano\"\xe5\x05\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1371,12 +1391,13 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\fSEARCH_NAMES\x10d\x12\x14\n" +
 	"\x0fDESCRIBE_WEBDAV\x10\xbe\x01\x12\x17\n" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
-	"\vPLAN_REPLAY\x10<\x12\x14\n" +
+	"\vPLAN_REPLAY\x10<\x12\x0e\n" +
+	"\tGET_HEADS\x10\xfa\x01\x12\x14\n" +
 	"\x10GET_SPLIT_STATUS\x10Z\x12\x0f\n" +
 	"\n" +
 	"PLAN_PURGE\x10\xd2\x01\x12\x1d\n" +
 	"\x18LIST_LAST_VERSION_BLOCKS\x10\xe6\x01\x12\x12\n" +
-	"\x0eFIND_NAMESPACE\x10[\"\xc1\x0e\n" +
+	"\x0eFIND_NAMESPACE\x10[\"\xf8\x0e\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1414,7 +1435,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x12further_user_count\x18P \x01(\rR\x10furtherUserCount\x12E\n" +
 	"\rrole_versions\x18< \x01(\v2 .tessera.journal.v1.RoleVersionsR\froleVersions\x12B\n" +
 	"\x0ereplay_command\x18= \x01(\v2\x1b.tessera.journal.v1.CommandR\rreplayCommand\x12B\n" +
-	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\x12L\n" +
+	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\x125\n" +
+	"\x05heads\x18\xfa\x01 \x03(\v2\x1e.tessera.journal.v1.HeadAnswerR\x05heads\x12L\n" +
 	"\x11group_memberships\x18\xa0\x01 \x03(\v2\x1e.tessera.journal.v1.MembershipR\x10groupMemberships\x12K\n" +
 	"\x0fdamaged_records\x18\xd2\x01 \x03(\v2!.tessera.journal.v1.DamagedRecordR\x0edamagedRecords\"v\n" +
 	"\rDamagedRecord\x12\x1c\n" +
@@ -1490,18 +1512,20 @@ var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
 	(*Revocation)(nil),        // 13: tessera.journal.v1.Revocation
 	(*Coverage)(nil),          // 14: tessera.journal.v1.Coverage
 	(*Caller)(nil),            // 15: tessera.journal.v1.Caller
-	(*Refusal)(nil),           // 16: tessera.journal.v1.Refusal
-	(*Lock)(nil),              // 17: tessera.journal.v1.Lock
-	(*Result)(nil),            // 18: tessera.journal.v1.Result
-	(*NamespaceSummary)(nil),  // 19: tessera.journal.v1.NamespaceSummary
-	(*BlockScan)(nil),         // 20: tessera.journal.v1.BlockScan
-	(*AuditRecord)(nil),       // 21: tessera.journal.v1.AuditRecord
-	(*WebDAVAnswer)(nil),      // 22: tessera.journal.v1.WebDAVAnswer
-	(*RoleVersions)(nil),      // 23: tessera.journal.v1.RoleVersions
-	(*SplitStatus)(nil),       // 24: tessera.journal.v1.SplitStatus
-	(*Operation)(nil),         // 25: tessera.journal.v1.Operation
-	(*Join)(nil),              // 26: tessera.journal.v1.Join
-	(*PagedContent)(nil),      // 27: tessera.journal.v1.PagedContent
+	(*HeadRequest)(nil),       // 16: tessera.journal.v1.HeadRequest
+	(*Refusal)(nil),           // 17: tessera.journal.v1.Refusal
+	(*Lock)(nil),              // 18: tessera.journal.v1.Lock
+	(*Result)(nil),            // 19: tessera.journal.v1.Result
+	(*NamespaceSummary)(nil),  // 20: tessera.journal.v1.NamespaceSummary
+	(*BlockScan)(nil),         // 21: tessera.journal.v1.BlockScan
+	(*AuditRecord)(nil),       // 22: tessera.journal.v1.AuditRecord
+	(*WebDAVAnswer)(nil),      // 23: tessera.journal.v1.WebDAVAnswer
+	(*RoleVersions)(nil),      // 24: tessera.journal.v1.RoleVersions
+	(*SplitStatus)(nil),       // 25: tessera.journal.v1.SplitStatus
+	(*HeadAnswer)(nil),        // 26: tessera.journal.v1.HeadAnswer
+	(*Operation)(nil),         // 27: tessera.journal.v1.Operation
+	(*Join)(nil),              // 28: tessera.journal.v1.Join
+	(*PagedContent)(nil),      // 29: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
@@ -1511,34 +1535,36 @@ var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	13, // 4: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
 	14, // 5: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
 	15, // 6: tessera.journal.v1.Query.caller:type_name -> tessera.journal.v1.Caller
-	16, // 7: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	6,  // 8: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	7,  // 9: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	17, // 10: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	18, // 11: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	8,  // 12: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	19, // 13: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
-	20, // 14: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
-	21, // 15: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	7,  // 16: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	9,  // 17: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	9,  // 18: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	5,  // 19: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
-	22, // 20: tessera.journal.v1.Answer.webdav:type_name -> tessera.journal.v1.WebDAVAnswer
-	4,  // 21: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
-	23, // 22: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
-	10, // 23: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
-	24, // 24: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
-	6,  // 25: tessera.journal.v1.Answer.group_memberships:type_name -> tessera.journal.v1.Membership
-	3,  // 26: tessera.journal.v1.Answer.damaged_records:type_name -> tessera.journal.v1.DamagedRecord
-	25, // 27: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
-	26, // 28: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	27, // 29: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	16, // 7: tessera.journal.v1.Query.heads:type_name -> tessera.journal.v1.HeadRequest
+	17, // 8: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	6,  // 9: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	7,  // 10: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	18, // 11: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	19, // 12: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	8,  // 13: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	20, // 14: tessera.journal.v1.Answer.summaries:type_name -> tessera.journal.v1.NamespaceSummary
+	21, // 15: tessera.journal.v1.Answer.block_scan:type_name -> tessera.journal.v1.BlockScan
+	22, // 16: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	7,  // 17: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	9,  // 18: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	9,  // 19: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	5,  // 20: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	23, // 21: tessera.journal.v1.Answer.webdav:type_name -> tessera.journal.v1.WebDAVAnswer
+	4,  // 22: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
+	24, // 23: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
+	10, // 24: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
+	25, // 25: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
+	26, // 26: tessera.journal.v1.Answer.heads:type_name -> tessera.journal.v1.HeadAnswer
+	6,  // 27: tessera.journal.v1.Answer.group_memberships:type_name -> tessera.journal.v1.Membership
+	3,  // 28: tessera.journal.v1.Answer.damaged_records:type_name -> tessera.journal.v1.DamagedRecord
+	27, // 29: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	28, // 30: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	29, // 31: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }
@@ -1549,6 +1575,7 @@ func file_internal_metadata_journal_journalpb_query_proto_init() {
 	file_internal_metadata_journal_journalpb_administration_proto_init()
 	file_internal_metadata_journal_journalpb_caller_proto_init()
 	file_internal_metadata_journal_journalpb_command_proto_init()
+	file_internal_metadata_journal_journalpb_heads_proto_init()
 	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()
 	file_internal_metadata_journal_journalpb_webdav_proto_init()
