@@ -25,7 +25,7 @@ func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
 		return g.files.GetStorageWait(workclass.Class(resource.ID))
 	default:
 		// Entries have a deadline and requests do not, so deliveries and the handshakes of devices that await them come first.
-		if g.hub.IsLate() || resource.Priority == admission.PriorityRetry && g.listener.IsInStorm() {
+		if g.hub.IsLate() || resource.Priority == admission.PriorityRetry && resource.IsReturning && g.listener.IsInStorm() {
 			return admission.Saturated
 		}
 		return 0

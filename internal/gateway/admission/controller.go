@@ -36,6 +36,9 @@ type Request struct {
 	HasManyOperations bool
 	// WritesBlocks adds the disks.
 	WritesBlocks bool
+	// IsReturning marks a device that has arrived in a mass reconnection. Such devices have
+	// semaphores of their own, so that those that stayed connected never wait behind their backlog.
+	IsReturning bool
 	// MaxWait is how long it waits for credit.
 	MaxWait time.Duration
 }
@@ -182,7 +185,7 @@ func (c *Controller) adjustLimits(elapsed time.Duration) bool {
 		}
 		isCongested := adjusted.adjustLimit(delay, elapsed, targetLatency)
 		c.admitWaitersLocked(adjusted)
-		isOverloaded = isOverloaded || resource == Resource{Kind: KindCPU} && isCongested && adjusted.hasWaiters()
+		isOverloaded = isOverloaded || resource == Resource{Kind: KindCPU, IsReturning: resource.IsReturning} && isCongested && adjusted.hasWaiters()
 	}
 	c.isOverloaded.Store(isOverloaded)
 	return len(c.semaphores) > 0

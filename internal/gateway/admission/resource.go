@@ -32,6 +32,8 @@ type Resource struct {
 	Priority Priority
 	// ID is the namespace ID, the shard index, the workclass.Class of the writes to the disks, or 0.
 	ID uint64
+	// IsReturning is that of the requests.
+	IsReturning bool
 }
 
 // getResource returns the resource of kind, and whether r needs it.
@@ -41,12 +43,12 @@ func (r *Request) getResource(kind Kind, priority Priority) (resource Resource, 
 		if r.HasManyOperations {
 			priority = Priority(max(r.Class, workclass.Bulk))
 		}
-		return Resource{kind, priority, uint64(r.Namespace)}, r.IsCommit
+		return Resource{kind, priority, uint64(r.Namespace), r.IsReturning}, r.IsCommit
 	case KindShard:
-		return Resource{kind, priority, uint64(r.Shard)}, r.IsCommit
+		return Resource{kind, priority, uint64(r.Shard), r.IsReturning}, r.IsCommit
 	case KindDisks:
-		return Resource{kind, priority, uint64(r.Class)}, r.WritesBlocks
+		return Resource{kind, priority, uint64(r.Class), r.IsReturning}, r.WritesBlocks
 	default:
-		return Resource{kind, priority, 0}, true
+		return Resource{kind, priority, 0, r.IsReturning}, true
 	}
 }

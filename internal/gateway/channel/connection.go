@@ -21,6 +21,8 @@ type connection struct {
 	dueTime atomic.Int64
 	// shedTime is the value at which the channel was opened or last asked to move.
 	shedTime atomic.Int64
+	// hasYielded is set once isYielding has been true.
+	hasYielded atomic.Bool
 
 	ctx                       context.Context // ends when the channel has closed
 	cancel                    context.CancelFunc

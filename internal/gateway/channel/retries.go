@@ -13,6 +13,8 @@ const (
 	maxGrant = 32
 	// grantLifetime exceeds the round trip to a distant office. A grant is unused if its request has timed out on the device.
 	grantLifetime = 500 * time.Millisecond
+	// maxReturningAge covers devicewire.MaxYield and the time that the devices of a storm then need for their backlog.
+	maxReturningAge = 20 * time.Second
 )
 
 // retryState follows the requests that wait on the device for credit. The connection's mutex guards it.
@@ -31,7 +33,18 @@ type retryState struct {
 func (s *Stream) ShouldYield() bool { return s.connection.isYielding() }
 
 func (c *connection) isYielding() bool {
-	return c.server.readClock()-c.openTime < devicewire.MaxYield && c.server.config.IsInStorm()
+	isYielding := c.server.readClock()-c.openTime < devicewire.MaxYield && c.server.config.IsInStorm()
+	if isYielding {
+		c.hasYielded.Store(true)
+	}
+	return isYielding
+}
+
+// IsReturning returns the value of admission.Request.IsReturning.
+func (s *Stream) IsReturning() bool { return s.connection.isReturning() }
+
+func (c *connection) isReturning() bool {
+	return c.isYielding() || c.hasYielded.Load() && c.server.readClock()-c.openTime < maxReturningAge
 }
 
 // TakeGrant returns the credit that is reserved for the device's next retry, if there is any.
@@ -78,7 +91,7 @@ func (c *connection) requestGrant() {
 	c.mutex.Lock()
 	request := c.retries.request
 	c.mutex.Unlock()
-	request.MaxWait = math.MaxInt64
+	request.MaxWait, request.IsReturning = math.MaxInt64, c.isReturning()
 	credit, err := c.server.config.Admission.Reserve(c.ctx, request, admission.PriorityRetry)
 	if err != nil {
 		return // The channel has closed.

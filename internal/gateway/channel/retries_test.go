@@ -32,11 +32,11 @@ type overloadedGateway struct {
 }
 
 func startOverloadedGateway(t *testing.T) *overloadedGateway {
-	return startGatewayWithController(t, startController(t, func(admission.Resource) time.Duration { return time.Hour }))
+	return startGatewayWithController(t, startController(t, func(admission.Resource) time.Duration { return time.Hour }), false)
 }
 
-func startGatewayWithController(t *testing.T, controller *admission.Controller) *overloadedGateway {
-	g, busyRequest := new(overloadedGateway), admission.Request{IsCommit: true, Namespace: busyNamespace}
+func startGatewayWithController(t *testing.T, controller *admission.Controller, isHeldByReturning bool) *overloadedGateway {
+	g, busyRequest := new(overloadedGateway), admission.Request{IsCommit: true, Namespace: busyNamespace, IsReturning: isHeldByReturning}
 	g.isOverloaded.Store(true)
 	credit, err := controller.Reserve(t.Context(), busyRequest, admission.PriorityRetry)
 	require.NoError(t, err)
@@ -136,7 +136,7 @@ func TestDeferredRequestIsRepeatedWhenItsChannelCloses(t *testing.T) {
 func TestNewChannelWaitsForAGrantDuringAStorm(t *testing.T) {
 	t.Parallel()
 	// A new channel needs only CPU credit, of which a running controller guarantees some however much is held.
-	g := startGatewayWithController(t, admission.NewController(admission.Config{}))
+	g := startGatewayWithController(t, admission.NewController(admission.Config{}), true)
 	g.isInStorm.Store(true)
 	var commits errgroup.Group
 	startCommits(t, &commits, g.newClient(t, time.Minute), 1)
@@ -147,6 +147,15 @@ func TestNewChannelWaitsForAGrantDuringAStorm(t *testing.T) {
 	require.Zero(t, g.deferredCount.Load(), "the upgrade has told the device to wait")
 }
 
+// It is a regression test of T190.
+func TestDeviceThatStayedDoesNotWaitBehindTheBacklogOfAStorm(t *testing.T) {
+	t.Parallel()
+	g := startGatewayWithController(t, admission.NewController(admission.Config{}), true)
+	_, err := g.newClient(t, 20*time.Second).Apply(t.Context(), busyNamespace)
+	require.NoError(t, err, "its retry needs none of the credit that returning devices hold")
+	require.EqualValues(t, 1, g.deferredCount.Load())
+}
+
 func TestChannelYieldsToAStormForALimitedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		opened := &connection{server: &Server{startTime: time.Now(), config: Config{IsInStorm: func() bool { return true }}}}
@@ -154,5 +163,8 @@ func TestChannelYieldsToAStormForALimitedTime(t *testing.T) {
 		require.True(t, opened.isYielding())
 		time.Sleep(time.Millisecond)
 		require.False(t, opened.isYielding())
+		require.True(t, opened.isReturning())
+		time.Sleep(maxReturningAge - devicewire.MaxYield)
+		require.False(t, opened.isReturning())
 	})
 }

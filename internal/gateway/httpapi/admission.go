@@ -31,6 +31,7 @@ func (h *Handler) runAdmitted(ctx context.Context, route *endpoint, call *call) 
 	var granted admission.Credit
 	if stream, isOnChannel := call.writer.(*channel.Stream); isOnChannel {
 		var isGranted bool
+		call.admission.IsReturning = stream.IsReturning()
 		if granted, isGranted = stream.TakeGrant(); !isGranted && stream.ShouldYield() {
 			return admission.ErrOverloaded
 		}
