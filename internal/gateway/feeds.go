@@ -64,6 +64,7 @@ func (g *Gateway) newHub(ctx context.Context, shards *shard.Client) *fanout.Hub 
 		MaxCoalescingInterval: maxCoalescingInterval,
 		GetGroups:             g.control.Accounts.GetUserGroups,
 		IsIsolated:            g.isIsolated,
+		IsOutageShared:        func() bool { return g.channels.IsOutageShared.Load() },
 	})
 	g.control.Accounts.OnGroupRemoval(func(isAffected map[string]bool) {
 		g.files.ForgetAllEditors()

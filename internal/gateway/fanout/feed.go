@@ -102,7 +102,7 @@ func (h *Hub) GetFeedAge(shardIndex int) time.Duration {
 }
 
 // checkConfirmation returns the problem that ends the feed's streams, or nil. It allows FeedTimeout for an election. If all of several
-// feeds are unconfirmed, the gateway is probably isolated instead, and half that timeout leaves its devices time to reconnect within P7.
+// feeds are unconfirmed, the gateway is probably isolated instead, unless its peers report the same. Half that timeout then leaves its devices time to reconnect within P7.
 // A device retries one subscription for each distinct problem, so the problem names the shard if others are available.
 func (f *feed) checkConfirmation(now time.Time) *api.Problem {
 	timeout := f.hub.config.FeedTimeout
@@ -112,7 +112,8 @@ func (f *feed) checkConfirmation(now time.Time) *api.Problem {
 	}
 	feeds := slices.Collect(maps.Values(f.hub.getFeeds()))
 	hasRecentFeed := slices.ContainsFunc(feeds, isRecent)
-	if (hasRecentFeed || len(feeds) == 1) && now.Sub(*f.confirmationTime.Load()) <= timeout {
+	isShared := f.hub.config.IsOutageShared != nil && f.hub.config.IsOutageShared()
+	if (hasRecentFeed || len(feeds) == 1 || isShared) && now.Sub(*f.confirmationTime.Load()) <= timeout {
 		return nil
 	}
 	if hasRecentFeed {

@@ -42,13 +42,13 @@ type harness struct {
 }
 
 func newHarness(t *testing.T, ringBytes int) *harness {
+	return newConfiguredHarness(t, Config{RingBytes: ringBytes})
+}
+
+func newConfiguredHarness(t *testing.T, config Config) *harness {
 	h := &harness{t: t, entries: map[api.NamespaceID][][]byte{}, removed: map[shard.Removal]bool{}}
-	h.hub = NewHub(t.Context(), Config{
-		Journal:               h,
-		RingBytes:             ringBytes,
-		FeedTimeout:           testFeedTimeout,
-		MaxCoalescingInterval: testCoalescingInterval,
-	})
+	config.Journal, config.FeedTimeout, config.MaxCoalescingInterval = h, testFeedTimeout, testCoalescingInterval
+	h.hub = NewHub(t.Context(), config)
 	h.setShardCount(1)
 	go h.hub.Run()
 	return h

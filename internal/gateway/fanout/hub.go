@@ -69,6 +69,8 @@ type Config struct {
 	MaxCoalescingInterval time.Duration
 	// GetGroups is nil if no user has a group.
 	GetGroups shard.GroupSource
+	// IsOutageShared reports that every other gateway lacks the shards that this one lacks. It may be nil.
+	IsOutageShared func() bool
 	// IsIsolated reports whether a shard is unreachable in either direction. Only OpenEach calls it.
 	IsIsolated func(shardIndex int) bool
 }

@@ -167,6 +167,18 @@ func TestStreamsEndEarlyOnlyIfEveryFeedIsUnconfirmed(t *testing.T) {
 	}
 }
 
+func TestStreamsOutlastAShortOutageOfEveryShardAtEveryGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newConfiguredHarness(t, Config{RingBytes: 1 << 20, IsOutageShared: func() bool { return true }})
+		h.setShardCount(2)
+		sink := h.watch("ana", ChannelFrames, api.Cursor{Namespace: 1})
+		time.Sleep(testFeedTimeout - feedCheckInterval)
+		require.False(t, sink.getState().isClosed)
+		time.Sleep(3 * feedCheckInterval)
+		require.Equal(t, errStaleFeed, sink.stream.GetCloseReason())
+	})
+}
+
 func TestFailedSinkReleasesStreamAndTopic(t *testing.T) {
 	runWithHarness(t, 1<<20, func(t *testing.T, h *harness) {
 		sink := h.watch("ana", CompactFrames, api.Cursor{Namespace: 1})
