@@ -1,9 +1,11 @@
 VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.3.0-dev)
 CPU_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A multi-process test runs about ten processes under the race detector.
-TEST_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
-# A package of such tests uses two to three cores on average, and more in bursts. Their time bounds assume unsaturated cores.
-PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 11) / 12 )))
+TEST_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 19) / 12 )))
+# A package of such tests uses one to three cores on average, and more in bursts. Their time bounds assume unsaturated cores.
+PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 24) / 16 )))
+# The other targets of the cluster tests have one package each at a time, so eight cores run four packages.
+CLUSTER_TARGET_PARALLELISM := $(shell echo $$(( $(CPU_COUNT) < 8 ? 1 : $(PACKAGE_PARALLELISM) + 1 )))
 # On two cores, these tests take over an hour with the race detector.
 CLUSTER_RACE_FLAG := $(shell [ $(CPU_COUNT) -lt 4 ] || echo -race)
 # These start first, so that none of them runs alone at the end.
@@ -27,7 +29,7 @@ build:
 # The first targets use every core, so the tests with time bounds start after them. CI adds targets to each phase.
 test:
 	$(MAKE) --jobs $(TEST_PARALLELISM) test-units test-simulations $(EXTRA_UNIT_TARGETS)
-	$(MAKE) --jobs $(TEST_PARALLELISM) test-clusters $(EXTRA_CLUSTER_TARGETS)
+	$(MAKE) --jobs $(CLUSTER_TARGET_PARALLELISM) test-clusters $(EXTRA_CLUSTER_TARGETS)
 
 test-units:
 	@go test -race -tags faults -timeout 60m $(call list_packages,./...,./test/... $(SIMULATIONS))
@@ -58,7 +60,7 @@ test-browser:
 
 # Prints the outcome of each expected failure. Requires Python 3.11.
 test-open-bugs:
-	test/repro/run --open --jobs $$((3 * $(PACKAGE_PARALLELISM))) --timeout 900
+	test/repro/run --open --jobs $$(( ($(CPU_COUNT) + 16) / 5 )) --timeout 900
 
 # Runs the script of every fixed bug. Requires root, and the packages in test/repro/README.md.
 test-regressions:
