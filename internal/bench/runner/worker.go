@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/internal/base/hugepages"
 	"github.com/tessera-drive/tessera/internal/bench/load"
 	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
@@ -76,6 +77,9 @@ func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, erro
 		return nil, err
 	}
 	prefaultHeap()
+	if options.StartTime.IsZero() { // It takes seconds, which could exceed a given start time.
+		hugepages.CollapseMemory(ctx)
+	}
 	start, err := options.waitForStartTime()
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/base/datadir"
 	"github.com/tessera-drive/tessera/internal/base/fault"
+	"github.com/tessera-drive/tessera/internal/base/hugepages"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/transport/pki"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -116,6 +117,7 @@ func startServices(runtime *Runtime, sockets listeners, peerTLS *tls.Config) (st
 	runtime.Server = rpc.NewServer(rpc.ServerOptions{ClusterID: runtime.ClusterID, TLS: peerTLS, Authorize: runtime.Peers.authorizeMethod, Logger: runtime.Logger})
 	runtime.NewPool = newPoolFactory(ctx, runtime, peerTLS)
 	monitoring := NewMonitoringServer(runtime)
+	services.Go(func() { hugepages.Run(ctx) })
 	services.Go(func() { fault.PollConditions(ctx) })
 	services.Go(func() { runtime.Server.Serve(ctx, sockets.peers) })
 	if sockets.monitoring != nil {
