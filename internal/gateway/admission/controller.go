@@ -111,7 +111,7 @@ func (r Credit) Repeat(count int) []Credit {
 	r.controller.mutex.Lock()
 	defer r.controller.mutex.Unlock()
 	shared := r.semaphores[KindCPU]
-	count = min(count, 1+max(0, 2*int(shared.limit)-shared.runningCount))
+	count = min(count, 1+max(0, max(2*int(shared.limit), int(shared.spareCount))-shared.runningCount))
 	r.controller.addRunningLocked(r, count-1)
 	return slices.Repeat([]Credit{r}, count)
 }
@@ -183,12 +183,27 @@ func (c *Controller) adjustLimits(elapsed time.Duration) bool {
 		if resource.Kind == KindCPU {
 			delay += wakeupsPerRequest * c.runQueueDelay
 		}
+		adjusted.spareCount = c.countSpareCreditLocked(resource, delay)
 		isCongested := adjusted.adjustLimit(delay, elapsed, targetLatency)
 		c.admitWaitersLocked(adjusted)
 		isOverloaded = isOverloaded || resource == Resource{Kind: KindCPU, IsReturning: resource.IsReturning} && isCongested && adjusted.hasWaiters()
 	}
 	c.isOverloaded.Store(isOverloaded)
 	return len(c.semaphores) > 0
+}
+
+// countSpareCreditLocked returns the credit that new interactive requests leave to retries: by Little's law, what could run
+// beside them before they take their safe latency. Without it, retries after a short stall starve while other work fills a queue.
+func (c *Controller) countSpareCreditLocked(resource Resource, delay time.Duration) float64 {
+	if resource.Priority != PriorityRetry || delay >= Saturated {
+		return 0
+	}
+	resource.Priority = Priority(workclass.Interactive)
+	interactive := c.semaphores[resource]
+	if interactive == nil || interactive.hasWaiters() {
+		return 0
+	}
+	return interactive.recentCount*policies[workclass.Interactive].safeLatency - float64(interactive.runningCount)
 }
 
 // reservation is a request that acquires its semaphores in the order of their kinds.

@@ -286,3 +286,35 @@ func TestSeveralUsersCannotTakeEverySlot(t *testing.T) {
 		require.Positive(t, countAdmitted(&shares, 4096, fmt.Sprint(user), func(index int) string { return fmt.Sprint(user, "/", index) }), "user %d", user)
 	}
 }
+
+// Other work keeps the run queue's delay between the targets of the two priorities, and requests take 150 ms at any concurrency.
+func TestRetriesAfterAStallAreNotStarvedWhileNewRequestsAreFast(t *testing.T) {
+	for delay, isStarved := range map[time.Duration]bool{targetLatency * 3 / 8: false, Saturated: true} {
+		getDelay := func(resource Resource) time.Duration {
+			if resource.Priority == PriorityRetry && resource.Kind == KindCPU {
+				return delay
+			}
+			return 0
+		}
+		runController(t, getDelay, func(t *testing.T, controller *Controller) {
+			serve := func() { time.Sleep(targetLatency * 3 / 4) }
+			var load sync.WaitGroup
+			defer load.Wait()
+			load.Go(func() { offerLoad(t, controller, Request{MaxWait: time.Second}, 6000, 500*time.Microsecond, serve) })
+			time.Sleep(2 * time.Second)
+			const retryCount = 200
+			var finishedCount atomic.Int64
+			for range retryCount {
+				load.Go(func() {
+					if granted, err := controller.Reserve(t.Context(), Request{MaxWait: time.Minute}, PriorityRetry); err == nil {
+						serve()
+						granted.Release()
+						finishedCount.Add(1)
+					}
+				})
+			}
+			time.Sleep(3 * targetLatency)
+			require.Equal(t, isStarved, finishedCount.Load() < retryCount, "%d retries have finished at the delay %s", finishedCount.Load(), delay)
+		})
+	}
+}

@@ -43,6 +43,8 @@ type semaphore struct {
 	runningCount int
 	// recentCount is a moving average of the number of releases within the target latency.
 	recentCount float64
+	// spareCount replaces a lower limit of PriorityRetry; see Controller.countSpareCreditLocked.
+	spareCount float64
 	// owedCount is the number of admissions by which a semaphore of KindCPU is behind guaranteedCount.
 	owedCount float64
 	waiters   *fairqueue.Queue[string, *reservation] // nil until a request waits
@@ -85,7 +87,9 @@ func computeStep(elapsed, period time.Duration) float64 {
 	return min(float64(elapsed)/float64(period), 0.5)
 }
 
-func (s *semaphore) hasRoom() bool { return float64(s.runningCount) < s.limit || s.owedCount >= 1 }
+func (s *semaphore) hasRoom() bool {
+	return float64(s.runningCount) < max(s.limit, s.spareCount) || s.owedCount >= 1
+}
 
 func (s *semaphore) hasWaiters() bool { return s.waiters != nil && s.waiters.GetKeyCount() > 0 }
 
