@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/growstack"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
@@ -107,6 +108,7 @@ func (c *Cache) acquire(ctx context.Context, key Key, isUnhashed bool) Lease {
 
 func (c *Cache) runFetch(ctx context.Context, fetched *entry) {
 	defer close(fetched.done)
+	growstack.Grow()
 	if fetched.isUnhashed {
 		fetched.data, fetched.err = c.source.ReadUnhashed(ctx, fetched.key.Ref)
 	} else {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/growstack"
 	"github.com/tessera-drive/tessera/internal/base/pacing"
 	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -97,6 +98,7 @@ func (s *Service) runWithinBudget(budget *byteBudget, request *rpc.Request, size
 	}
 	go func() {
 		defer budget.release(size)
+		growstack.Grow()
 		work()
 	}()
 }
