@@ -148,7 +148,7 @@ func (c *connection) receiveBodyLocked(stream *Stream, data []byte) {
 func (c *connection) flushLocked() {
 	for (!c.queue.IsEmpty() || c.releasedCredit > 0) && c.socket.IsWritable() {
 		buffer := bufferpool.Get(devicewire.BatchSize)
-		batch := buffer[:0]
+		batch := buffer[:devicewire.MessageHeaderSpace]
 		if version := c.server.LossVersion.Load(); version != c.lossVersion {
 			batch, c.lossVersion = devicewire.AppendNumber(batch, devicewire.KindLossVersion, 0, version), version
 		}
@@ -161,7 +161,7 @@ func (c *connection) flushLocked() {
 			batch = devicewire.AppendNumber(batch, devicewire.KindCredit, 0, uint64(c.releasedCredit))
 			c.credit, c.releasedCredit = c.credit+c.releasedCredit, 0
 		}
-		if c.conn.Write(context.Background(), websocket.MessageBinary, batch) != nil || c.socket.Flush() != nil {
+		if c.socket.Send(devicewire.FinishServerMessage(batch)) != nil {
 			c.socket.Abort()
 		}
 		bufferpool.Put(buffer)

@@ -38,8 +38,9 @@ const (
 	// idleTimeout closes a channel that has no stream, or whose request body has stalled.
 	idleTimeout    = 2 * time.Minute
 	maxIdleWorkers = 256
-	// The library's buffers hold only frame headers and small messages; longer reads and writes bypass them.
-	readBufferSize, writeBufferSize = 512, 16
+	// The library's read buffer holds only frame headers and small messages; longer reads bypass it.
+	// It writes only control frames, each of which must reach the socket in one piece, between two messages.
+	readBufferSize, writeBufferSize = 512, 128
 )
 
 var errUpgradeRequired = api.NewProblem(api.CodeInvalidRequest,

@@ -104,11 +104,19 @@ func (s *Socket) IsWritable() bool { return !s.isBlocked.Load() && !s.IsClosed()
 func (s *Socket) IsClosed() bool { return s.accepted.isClosed.Load() }
 
 // Flush sends what was written. Calls must be sequential.
-func (s *Socket) Flush() error {
-	plaintext := s.plaintext.takeData()
-	_, err := netio.LimitRecordSize(s.Conn, int64(len(plaintext))).Write(plaintext)
-	if bufferpool.Put(plaintext); err != nil {
-		return err
+func (s *Socket) Flush() error { return s.Send(nil) }
+
+// Send is Write and Flush without a copy of data. No concurrent Write can divide data.
+func (s *Socket) Send(data []byte) error {
+	written := s.plaintext.takeData()
+	defer bufferpool.Put(written)
+	for _, plaintext := range [...][]byte{written, data} {
+		if len(plaintext) == 0 {
+			continue
+		}
+		if _, err := netio.LimitRecordSize(s.Conn, int64(len(plaintext))).Write(plaintext); err != nil {
+			return err
+		}
 	}
 	ciphertext := s.ciphertext.takeData()
 	defer bufferpool.Put(ciphertext)

@@ -10,15 +10,15 @@ import (
 )
 
 // writeAvailable writes as much of data as the socket buffer accepts. The socket
-// is non-blocking, so the raw system call avoids the scheduler's hand-off.
+// is non-blocking, so the raw system call avoids the scheduler's hand-off. Unlike write, sendto skips the checks of the file layer.
 func (c *connection) writeAvailable(data []byte) (int, error) {
 	var result struct {
 		count uintptr
 		errno syscall.Errno
 	}
 	err := c.raw.Control(func(descriptor uintptr) {
-		result.count, _, result.errno = syscall.RawSyscall(syscall.SYS_WRITE, descriptor,
-			uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+		result.count, _, result.errno = syscall.RawSyscall6(unix.SYS_SENDTO, descriptor,
+			uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
 	})
 	switch {
 	case err != nil:
