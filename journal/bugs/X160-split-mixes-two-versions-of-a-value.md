@@ -18,9 +18,9 @@
 | Compare the two states before the activation | The pause would grow with the range |
 
 A command still panics on an undecodable value without a checksum. Only one replica may have that damage, and a refusal would make it diverge.
-A damaged entry is not rebuilt: the nodes lack its order, its old paths and its locks. A mixture that decodes and has no unknown field is served, and only `fsck` finds it, by comparing its names with the nodes.
+`fsck` finds a mixture that decodes by comparing its names with the nodes. This fix did not rebuild a damaged entry; [X603](X603-damaged-entry-stops-devices.md) does.
 
-**Tests.** `TestChildEqualsItsParentAlthoughDividedValuesChangeBetweenChunks`, `TestParentKeepsItsCopyIfTheChildImportedAnother`, `TestDamagedJournalEntryFailsOnlyItsRequests` and `TestCheckFindsEveryShiftedJournalEntry`.
+**Tests.** `TestChildEqualsItsParentAlthoughDividedValuesChangeBetweenChunks`, `TestParentKeepsItsCopyIfTheChildImportedAnother`, `TestDamagedJournalEntryFailsNoRequest` and `TestCheckFindsEveryShiftedJournalEntry`.
 The first one passed on the old code with chunks of 1 KiB, probably because the last part of a value left no room to reach the later change. It fails with chunks of 8 KiB.
 
 **Cost.** The parent scans the range once more before it prunes, the child reads each key that the change log replaces, and `fsck` scans the revisions and the journal. None of this was measured.

@@ -3,6 +3,7 @@ package fanout
 import (
 	"sync/atomic"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 )
 
@@ -83,6 +84,8 @@ func (s *Stream) readPage(read *pageRead, source *topic, afterSeq uint64) error 
 		switch {
 		case isRefusal(requested.err) && requested.user == s.identity.User:
 			s.Close(newAccessRemovedProblem(source.namespace))
+		case api.GetCode(requested.err) == api.CodeInternal: // The entry is damaged, so no retry can read it.
+			s.Close(api.NewProblem(api.CodeInternal, "the entry after %s:%d is unreadable: %v", source.namespace, afterSeq, requested.err))
 		case requested.err != nil:
 			return requested.err
 		case afterSeq-requested.afterSeq < uint64(len(requested.entries)):

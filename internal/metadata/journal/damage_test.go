@@ -59,13 +59,13 @@ func (f *batchFixture) commitLongEntry(t *testing.T) (fileIDs []uint64) {
 	return result.FileIds
 }
 
-func TestDamagedJournalEntryFailsOnlyItsRequests(t *testing.T) {
+func TestDamagedJournalEntryFailsNoRequest(t *testing.T) {
 	f := newBatchFixture(t, 4)
 	fileIDs := f.commitLongEntry(t)
 	require.Empty(t, f.listDamage(t))
 	f.replaceValue(newKey(prefixEntry, 1, 1), func(value []byte) []byte { return slices.Delete(value, len(value)/2, len(value)/2+35) })
 
-	require.Equal(t, api.CodeInternal, f.getQueryCode(&journalpb.Query{Type: journalpb.Query_READ_JOURNAL}))
+	require.Len(t, f.readEntry(t, 1).Changes, len(fileIDs)+4, "the files and their four directories")
 	found := AnswerQuery(f.state, &journalpb.Query{Type: journalpb.Query_FIND_SEQ, Namespace: 1, User: "ana", TimeUnixNano: 1})
 	require.Nil(t, found.Refusal, "the time of the entry precedes the damage")
 	require.EqualValues(t, 1, found.Seq)

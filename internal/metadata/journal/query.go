@@ -230,7 +230,12 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 	isPurged := v.listPendingPurges()
 	for key, stored := range v.scanEntries(query.Seq+1, lastSeq) {
 		_, seq := cutLastInteger(key)
-		journalEntry := decodeJournalEntry(seq, stored)
+		journalEntry, damage := v.readJournalEntry(seq, stored)
+		if damage != nil && len(answer.Entries) == 0 {
+			panic(damage)
+		} else if damage != nil {
+			break // The next read reports it.
+		}
 		maskChanges(journalEntry, isPurged)
 		v.maskLockChange(journalEntry)
 		if len(stored) > maxVersion1EntryBytes {

@@ -129,7 +129,7 @@ func (v *view) describeDisplacedFile(directory *entry, name, device string, answ
 	for fileID, lifetime := range v.scanLinkHistory(directory.node, api.FoldName(name)) {
 		current, former := v.getNode(fileID), v.withSeq(lifetime.end-1).findByID(fileID)
 		isReadable := former != nil && (former.Kind == kindFile || former.isDirectory()) && !current.GetIsPurged() && !former.IsContentPurged
-		if isReadable && current.GetDevice() == device && v.getJournalEntry(lifetime.end).GetDevice() == device &&
+		if isReadable && current.GetDevice() == device && v.getEntryHeader(lifetime.end).GetDevice() == device &&
 			(former.isDirectory() || !v.isRevisionSeen(current, device)) {
 			answer.DisplacedEntry, answer.DisplacedSeq = encodeFileInfo(former), lifetime.end-1
 			if moved := v.findByID(fileID); moved != nil {

@@ -70,7 +70,7 @@ func (v *view) describeDisplacedEntry(path, device string, isSampled bool, answe
 			return true
 		}
 		answer.HasFormerOccupant = true
-		if v.getJournalEntry(removalSeq).GetDevice() != device {
+		if v.getEntryHeader(removalSeq).GetDevice() != device {
 			skippedCount++
 			return occupant.isDirectory() || skippedCount < maxAuthorLookups
 		}
