@@ -69,6 +69,8 @@ const (
 	HeaderBodyLength = "Tessera-Body-Length"
 	// HeaderVerifiesHashes is "true" in a request for blocks whose client verifies their hashes. The gateway may then verify only checksums.
 	HeaderVerifiesHashes = "Tessera-Verifies-Hashes"
+	// HeaderReadableVersion is the highest cluster version whose metadata a backup host can read. A host without it reads version 4.
+	HeaderReadableVersion = "Tessera-Readable-Version"
 )
 
 // UnknownPathDetail begins the detail of the problem for an unknown path. The quoted path follows, and clients rely on both.

@@ -2184,6 +2184,10 @@ paths:
       description: Backup devices only. `history_id` is required, and is that of the plan. Needs cluster version 4.
       parameters:
         - $ref: "#/components/parameters/history_id"
+        - name: Tessera-Readable-Version
+          in: header
+          description: The highest cluster version whose metadata the caller can read, by default 4. A cluster at a later version refuses the request.
+          schema: {type: integer}
       responses:
         "200":
           description: OK
@@ -2192,6 +2196,7 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
   /v1/gc/runs:
     post:

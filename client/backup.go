@@ -45,9 +45,9 @@ func (c *Client) downloadBackupStream(ctx context.Context, call request, save fu
 }
 
 // ListBackupRevocations returns the revocations and purges that a restore repeats. It requires a backup device,
-// and fails unless the history is historyID.
+// and fails unless the history is historyID and this release can read the cluster's metadata.
 func (c *Client) ListBackupRevocations(ctx context.Context, historyID string) (api.BackupRevocations, error) {
-	call := request{method: http.MethodGet, path: backupPath + "/revocations", query: url.Values{"history_id": {historyID}}, isLongRunning: true}
+	call := request{method: http.MethodGet, path: backupPath + "/revocations", query: url.Values{"history_id": {historyID}}, isLongRunning: true, readsMetadata: true}
 	return callJSON[api.BackupRevocations](ctx, c, call, nil)
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -121,6 +122,9 @@ func (e *exchange) newRequest(ctx context.Context) *http.Request {
 		if field[1] != "" {
 			request.Header.Set(field[0], field[1])
 		}
+	}
+	if e.call.readsMetadata {
+		request.Header.Set(api.HeaderReadableVersion, strconv.Itoa(api.LatestClusterVersion))
 	}
 	if e.call.verifiesHashes {
 		request.Header.Set(api.HeaderVerifiesHashes, "true")

@@ -32,6 +32,10 @@ const (
 	overloadFailoverCount = 3
 )
 
+// ErrOutcomeUnknown accompanies a refusal for access or space that follows an attempt without a definite answer. No server records
+// such a refusal, so that attempt may have been applied, or may be applied within seconds.
+var ErrOutcomeUnknown = errors.New("an earlier attempt of this request may still take effect")
+
 var errUnresponsive = errors.New("gateway is unresponsive")
 
 // request describes an HTTP request that can be sent any number of times.
@@ -52,6 +56,8 @@ type request struct {
 	linkKey string
 	// verifiesHashes sends api.HeaderVerifiesHashes.
 	verifiesHashes bool
+	// readsMetadata sends api.HeaderReadableVersion.
+	readsMetadata bool
 	// isLongRunning disables progressTimeout, for operations such as a GC cycle.
 	isLongRunning bool
 	// waitsForJob makes the time for which an attempt waits not count toward the retry timeout.
@@ -140,6 +146,9 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 			return permanent.error
 		}
 		if err == nil || ctx.Err() != nil || !c.shouldRetry(err, certificateErrors) {
+			if call.method != http.MethodGet && (isOutcomeUnknown || current.sendCount.Load() > 1) && dependsOnAccessOrSpace(api.GetCode(err)) {
+				return fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
+			}
 			return err
 		}
 		if current.hasLostChannel {
@@ -180,6 +189,11 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 			return err
 		}
 	}
+}
+
+// dependsOnAccessOrSpace reports whether another attempt of a request that was refused with code can be accepted.
+func dependsOnAccessOrSpace(code api.Code) bool {
+	return code == api.CodeUnauthenticated || code == api.CodeForbidden || code == api.CodeNamespaceNotFound || code.IsOutOfSpace()
 }
 
 // waitForRetry reports whether the next attempt may start, which must be before deadline and the end of ctx.

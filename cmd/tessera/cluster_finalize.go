@@ -29,7 +29,11 @@ func init() {
 				return errors.New("the cluster is at version " + formatClusterVersion(version))
 			}
 			if version.Current < api.LatestClusterVersion { // A gateway of an earlier release finalizes only its own version.
-				return fmt.Errorf("the cluster is at version %d, and the gateway that answered lacks version %d; upgrade every node first", version.Current, api.LatestClusterVersion)
+				message := fmt.Sprintf("the cluster is at version %d, and the gateway that answered lacks version %d; upgrade every node first", version.Current, api.LatestClusterVersion)
+				if len(version.WaitingFor) > 0 {
+					message += ". These nodes are down or not upgraded: " + control.JoinNodeIDs(version.WaitingFor)
+				}
+				return errors.New(message)
 			}
 			return printResult(version, "The cluster is at version %d.", version.Current)
 		},

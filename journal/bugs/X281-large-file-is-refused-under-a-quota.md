@@ -17,5 +17,5 @@ The shard's leader then counts one page in each `CountUsage` command, and releas
 
 **Test.** `TestCommitUnderAQuotaDoesNotReadEveryBlockOfALargeFile` and `TestReservationsEnforceTheQuotaAndEndWithTheirPages` in `internal/metadata/journal`, `TestLeaderReplacesQuotaReservationsByTheExactUsage` in `test/httpapi`, and the script X281.
 
-**Cost.** A new key and a new field, and one more read for each staged block under a quota; speed was not measured. A new block that occurs in several reserved pages is charged for each until they are counted, so such a file needs that much room.
+**Cost.** A new key and a new field, and one more read for each staged block under a quota; speed was not measured. A new block that occurs in several reserved pages is charged for each until they are counted, which caused [X621](X621-quota-refuses-a-file-that-fits.md).
 Pages that were staged before the first quota or before version 5 have no measurement, and are still read in the commit.

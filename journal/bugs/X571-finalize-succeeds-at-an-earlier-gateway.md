@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Still open.** The command fails, but its script also requires the name of the gateway, which the message lacks.
+**The remainder.** The message did not name the gateway. It now lists the nodes for which the control leader waits, which an upgraded leader reports through any gateway. `TestGatewayAndBackupHostOfThePreviousReleaseAreNamed` shows it.

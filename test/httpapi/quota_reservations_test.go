@@ -43,3 +43,35 @@ func TestLeaderReplacesQuotaReservationsByTheExactUsage(t *testing.T) {
 		require.Equal(collect, new(int64(len(claims)*blockSize)), summary.StoredBytes)
 	}, time.Minute, 100*time.Millisecond)
 }
+
+func TestLargeFileThatRepeatsItsBlocksNeedsOnlyTheirSizeInTheQuota(t *testing.T) {
+	t.Parallel()
+	const blockSize, pageCount, exactPageCount = 100, 40, 33
+	cluster := testcluster.Start(t, localcluster.Options{StorageNodeCount: 3, PartitionCount: 8})
+	administrator := newAdministrator(t, cluster)
+	_, prefix := administrator.createNamespace()
+	setQuota := func(byteCount int) {
+		administrator.send("PATCH", prefix, object{"quota_bytes": byteCount}).requireStatus(200)
+	}
+	setQuota(1 << 30)
+	var claims []object
+	for index := range 3 {
+		claims = append(claims, administrator.uploadBlock(prefix, testcluster.GenerateContent(index, blockSize)))
+	}
+	var pages []any
+	for index := range pageCount {
+		pageClaims := slices.Repeat(claims[:1], block.PageLength)
+		if pageClaims[index] = claims[1]; index >= exactPageCount { // Only reserved pages have the last block.
+			pageClaims[index] = claims[2]
+		}
+		pages = append(pages, administrator.send("POST", prefix+"/pages", object{"blocks": pageClaims}).requireJSON(200)["page"])
+	}
+	put := object{"op": "put", "path": "master.mov", "pages": pages}
+	setQuota(len(claims)*blockSize - 1)
+	administrator.commit(prefix, put).requireProblem(507, "quota_exceeded")
+	setQuota(len(claims) * blockSize)
+	administrator.commit(prefix, put).requireStatus(200)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.EqualValues(collect, len(claims)*blockSize, administrator.send("GET", prefix+"/summary", nil).requireJSON(200)["stored_bytes"])
+	}, time.Minute, 100*time.Millisecond)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,6 +44,10 @@ func (f *fixture) runCommands(url string) {
 			session.uploadFileSets()
 		}
 		session.changeAccess()
+	}
+	// It is slow, so it runs only while the metadata nodes are first rolled, and after the finalization.
+	if f.clusterVersion == api.LatestClusterVersion || f.clusterVersion >= api.AdministrationClusterVersion && slices.Contains([]int{2, 3}, f.roundCount) {
+		commandSession{fixture: f, ctx: ctx, administrator: administrator, owner: owner, name: name}.saveUnderAQuota()
 	}
 
 	require.NoError(t, administrator.RevokeDevice(ctx, name, device.ID))

@@ -142,6 +142,11 @@ func (s *save) runAttempt(ctx context.Context) (api.CommitResult, error) {
 	}
 	proposalTime := time.Now()
 	result, err := s.proposeCommit(ctx)
+	if api.GetCode(err) == api.CodeQuotaExceeded && s.mayOverestimateUsage() {
+		if s.commit.Pins.UncountedSize, err = s.measureUncountedSize(ctx); err == nil {
+			result, err = s.proposeCommit(ctx)
+		}
+	}
 	s.service.metrics.blockPhase.Observe(proposalTime.Sub(startTime).Seconds())
 	s.service.metrics.commitPhase.Observe(time.Since(proposalTime).Seconds())
 	return result, err

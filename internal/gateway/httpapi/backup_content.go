@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -104,6 +105,11 @@ func (h clusterEndpoints) auditContentBackup(ctx context.Context, call *call) er
 func (h clusterEndpoints) downloadRevocations(ctx context.Context, call *call) error {
 	if err := h.checkContentBackup(ctx, call); err != nil {
 		return err
+	}
+	// A backup requests this before it locks its repository, and would otherwise retry each state that it cannot read.
+	readableVersion, _ := strconv.ParseUint(cmp.Or(call.request.Header.Get(api.HeaderReadableVersion), "4"), 10, 32)
+	if version := h.control.Map().GetClusterVersion(); readableVersion < uint64(version) {
+		return api.NewProblem(api.CodeInvalidState, "the cluster is at version %d, and this backup host reads up to version %d; upgrade the host", version, readableVersion)
 	}
 	grants, isComplete, err := h.revocations.CollectGrants(ctx)
 	if err != nil {

@@ -22,6 +22,7 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 	// afterwards, so that a device uploads nothing for a commit that conflicts.
 	missingBlocks := t.findMissingBlocks(commit.Pins.GetClaimedBlocks())
 	hasBlocks := false
+	t.initialStoredBytes = t.head.GetAccounting().GetStoredBytes()
 	for index, step := range commit.Operations {
 		target, reason := t.executeMarkedOperation(step)
 		reason = cmp.Or(reason, t.quotaRefusal)

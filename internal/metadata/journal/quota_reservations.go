@@ -30,6 +30,10 @@ func (t *transaction) countPage(pageHash []byte, header *journalpb.PageHeader) {
 	if header.UncountedSize == nil || t.countLookups() < maxCountingLookups {
 		t.countBlocks(t.getPageBlocks(pageHash))
 	} else if size := *header.UncountedSize; size > 0 {
+		// Pages that share blocks are each measured with them. The gateway has then measured their union.
+		if pins := t.command.GetCommit().GetPins(); pins != nil && pins.UncountedSize != nil {
+			size = min(size, max(0, *pins.UncountedSize-(t.head.Accounting.StoredBytes-t.initialStoredBytes)))
+		}
 		t.quotaRefusal = t.checkQuota(size)
 		t.head.Accounting.StoredBytes += size
 		t.buffer.setValue(newHashKey(prefixReservation, t.namespace, pageHash), appendInteger(nil, uint64(size)))

@@ -50,6 +50,8 @@ type transaction struct {
 	revocation *journalpb.Revocation
 	// quotaRefusal is set by countBlocks.
 	quotaRefusal *refusal
+	// initialStoredBytes is the usage before a commit.
+	initialStoredBytes int64
 	// isCreatingParents is set while createParents creates directories.
 	isCreatingParents bool
 	// The next two fields serve markPurgedBlock.

@@ -23,6 +23,8 @@ type Pins struct {
 	// IsIncomplete reports that pinning failed. A commit then records its refusal,
 	// or returns its recorded result, but gives ErrStalePins instead of adding references.
 	IsIncomplete bool
+	// UncountedSize, if set, is at least the size of the distinct blocks of a commit that the quota does not count. It requires cluster version 5.
+	UncountedSize *int64
 }
 
 // Commit is an atomic list of operations. Before Client.Commit, the caller pins
@@ -211,7 +213,7 @@ func (c *Commit) newCommand(scope Scope) (*journalpb.Command, error) {
 	for _, base := range c.OtherBaseRevisions {
 		compact.Operations[0].OtherBaseRevisions = append(compact.Operations[0].OtherBaseRevisions, uint64(base))
 	}
-	pins := &journalpb.Pins{Epoch: c.Pins.Epoch, ContentIds: journalpb.PackHashes(c.Pins.ContentIDs), IsIncomplete: c.Pins.IsIncomplete}
+	pins := &journalpb.Pins{Epoch: c.Pins.Epoch, ContentIds: journalpb.PackHashes(c.Pins.ContentIDs), IsIncomplete: c.Pins.IsIncomplete, UncountedSize: c.Pins.UncountedSize}
 	for index := range c.Operations {
 		for _, claim := range c.Operations[index].Blocks {
 			c.Pins.addClaim(pins, claim.Ref)

@@ -632,7 +632,9 @@ type Pins struct {
 	// The concatenated content IDs of the pinned sources of copies and restores.
 	ContentIds []byte `protobuf:"bytes,3,opt,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
 	// Some block is not pinned, so the command must add no reference.
-	IsIncomplete  bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// Added in version 5. An upper bound of what a commit adds to the usage, which limits the reservations of its pages.
+	UncountedSize *int64 `protobuf:"varint,5,opt,name=uncounted_size,json=uncountedSize,proto3,oneof" json:"uncounted_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *Pins) GetIsIncomplete() bool {
 		return x.IsIncomplete
 	}
 	return false
+}
+
+func (x *Pins) GetUncountedSize() int64 {
+	if x != nil && x.UncountedSize != nil {
+		return *x.UncountedSize
+	}
+	return 0
 }
 
 type Commit struct {
@@ -2097,13 +2106,15 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\bChunking\x12\x1d\n" +
 	"\n" +
 	"block_size\x18\x01 \x01(\rR\tblockSize\x12,\n" +
-	"\x12is_content_defined\x18\x02 \x01(\bR\x10isContentDefined\"\x89\x01\n" +
+	"\x12is_content_defined\x18\x02 \x01(\bR\x10isContentDefined\"\xc8\x01\n" +
 	"\x04Pins\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eclaimed_blocks\x18\x02 \x01(\fR\rclaimedBlocks\x12\x1f\n" +
 	"\vcontent_ids\x18\x03 \x01(\fR\n" +
 	"contentIds\x12#\n" +
-	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"\xb2\x01\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\x12*\n" +
+	"\x0euncounted_size\x18\x05 \x01(\x03H\x00R\runcountedSize\x88\x01\x01B\x11\n" +
+	"\x0f_uncounted_size\"\xb2\x01\n" +
 	"\x06Commit\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.tessera.journal.v1.OperationR\n" +
@@ -2364,6 +2375,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		(*Command_Split)(nil),
 		(*Command_ExpireMember)(nil),
 	}
+	file_internal_metadata_journal_journalpb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

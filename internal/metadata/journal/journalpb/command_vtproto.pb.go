@@ -710,6 +710,11 @@ func (m *Pins) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncountedSize != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UncountedSize))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsIncomplete {
 		i--
 		if m.IsIncomplete {
@@ -2415,6 +2420,9 @@ func (m *Pins) SizeVT() (n int) {
 	}
 	if m.IsIncomplete {
 		n += 2
+	}
+	if m.UncountedSize != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UncountedSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4503,6 +4511,26 @@ func (m *Pins) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncountedSize", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UncountedSize = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9576,6 +9604,26 @@ func (m *Pins) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncountedSize", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UncountedSize = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

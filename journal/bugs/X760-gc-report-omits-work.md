@@ -1,4 +1,4 @@
-# X630: the report of `gc run` omitted work that the cycle had done
+# X760: the report of `gc run` omitted work that the cycle had done
 
 **Found by** two tests that failed once each on a heavily loaded machine. `TestFullClusterRefusesSavesButRestartsReadsAndCollects` got 2,229,856 reclaimed bytes of 3,145,728, and `TestGCReturnsTheSpaceOfPurgedFilesAndAbandonedUploadsOnly` got 1,434 trashed copies of 3,078. The logs were not kept, so both causes come from reading.
 
