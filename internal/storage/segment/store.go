@@ -251,6 +251,9 @@ func (s *Store) GetWriteError() error {
 	return nil
 }
 
+// CountSyncs returns the number of batches, of any class, that the store has fsynced.
+func (s *Store) CountSyncs() int64 { return s.writer.syncCount.Load() }
+
 // Stats returns the current totals and measures the free space.
 func (s *Store) Stats() Stats {
 	totals := s.index.GetTotals()

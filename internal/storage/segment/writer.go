@@ -39,6 +39,7 @@ type writer struct {
 	lastError atomic.Pointer[error]
 	// bytesPerSecond is the estimate of selector. batchDuration is that of the latest batch, in nanoseconds.
 	bytesPerSecond, batchDuration atomic.Int64
+	syncCount                     atomic.Int64
 
 	mutex       sync.Mutex
 	queue       []*writeRequest
@@ -236,6 +237,7 @@ func (w *writer) writeBatch(batch []*writeRequest) error {
 			}
 		}
 	}
+	w.syncCount.Add(1)
 	return w.appender.sync()
 }
 

@@ -85,6 +85,9 @@ func (m *monitor) attach(store *segment.Store, service *chain.Service) {
 	m.metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tessera_storage_trash_reads_total", Help: "Reads that restored a block from the trash.",
 	}, func() float64 { return float64(service.CountTrashReads()) })
+	m.metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tessera_storage_syncs_total", Help: "Fsyncs of segments, for saves and for background work.",
+	}, func() float64 { return float64(store.CountSyncs()) })
 }
 
 func (m *monitor) registerIndexMetrics(store *segment.Store) {
