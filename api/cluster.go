@@ -190,6 +190,8 @@ type Partition struct {
 	Standbys      []string `json:"standbys,omitempty"`
 	FormerMembers []string `json:"former_members,omitempty"`
 	Reconciled    []string `json:"reconciled,omitempty"`
+	// Intake lists the members and standbys that take small blocks under load.
+	Intake []string `json:"intake,omitempty"`
 	// Incoming copies the partition, and then replaces the member Outgoing.
 	Incoming string `json:"incoming,omitempty"`
 	Outgoing string `json:"outgoing,omitempty"`

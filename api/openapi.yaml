@@ -2918,6 +2918,7 @@ components:
         members: {type: array, items: {type: string}}
         standbys: {type: array, items: {type: string}}
         former_members: {type: array, items: {type: string}}
+        intake: {type: array, items: {type: string}, description: The members and standbys that take small blocks under load.}
         reconciled: {type: array, items: {type: string}}
         incoming:
           description: The node that copies the partition, and then replaces the member `outgoing`.

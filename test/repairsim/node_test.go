@@ -83,6 +83,7 @@ func (n *storageNode) restart(next *vfs.MemFS) {
 		NodeID: n.ID, Store: n.store, Cluster: started, Throttle: started, WindowLength: 3,
 		GetPeer:        func(nodeID string) repair.Peer { return limitedPeer{w.getNode(nodeID), n} },
 		WaitForVersion: chain.NewGuard(n.ID, started).WaitForVersion, GetCondemnation: started.GetCondemnation, TrackHandOff: started.TrackHandOff, TrackRepair: started.TrackRepair,
+		TrackWriteBack: started.TrackWriteBack, GetMinimumStamp: started.GetMinimumStamp,
 	})
 	started.Inspector = fsck.Inspector{Store: n.store, Replica: started.Replica}
 	n.running = started
@@ -105,6 +106,7 @@ func (n *storageNode) planTasks(intervals repair.Intervals) {
 	if owner == nil {
 		return
 	}
+	intervals.WriteBack = time.Duration(w.seed%3) * 2 * time.Second
 	_, tasks := owner.PlanTasks(owner.planner, w.getTime(), intervals)
 	for _, task := range tasks {
 		w.spawn(func() {

@@ -20,7 +20,11 @@ type scenario struct {
 }
 
 func newScenario(t *testing.T) *scenario {
-	s := &scenario{world: newWorld(t, 0, 1, 0, 1, 2, 3, 4), content: makeContent(0)}
+	return newScenarioInWorld(t, newWorld(t, 0, 1, 0, 1, 2, 3, 4))
+}
+
+func newScenarioInWorld(t *testing.T, w *world) *scenario {
+	s := &scenario{world: w, content: makeContent(0)}
 	t.Cleanup(s.close)
 	for _, nodeID := range s.clusterMap.Table[0].Members {
 		s.members = append(s.members, s.getNode(nodeID))

@@ -145,6 +145,9 @@ func (w *world) planTable(input placement.Input) {
 	w.updateMap(func(next *clustermap.Map) {
 		input.Version, input.GCEpoch, input.Space = next.Version, next.GCEpoch, w.measureSpace()
 		next.Nodes = map[string]*clustermap.Node{}
+		if w.hasIntake() {
+			input.NodesPerIntakeSet = 3 + int(w.seed%2)
+		}
 		for _, node := range w.nodes {
 			input.Nodes, next.Nodes[node.ID] = append(input.Nodes, node.Node), &clustermap.Node{Node: node.Node, Role: clustermap.RoleStorage}
 		}
@@ -168,7 +171,13 @@ func (w *world) pinContents(contents []segment.Block) (shard.Pins, error) {
 		if w.writesToIncoming && entry.IsMoving() {
 			candidates = append(candidates, entry.Move.Target)
 		}
-		for _, index := range w.random.Perm(len(candidates)) {
+		order := w.random.Perm(len(candidates))
+		if w.hasIntake() && w.drawEvent(0.75) {
+			slices.SortStableFunc(order, func(a, b int) int {
+				return slices.Index(entry.Intake, candidates[b]) - slices.Index(entry.Intake, candidates[a])
+			})
+		}
+		for _, index := range order {
 			node := w.getNode(candidates[index])
 			if len(domains) == placement.MemberCount || domains[node.Domain] {
 				continue

@@ -45,7 +45,7 @@ func (m *Meter) RecordEvent() { m.eventCount.Add(1) }
 // GetInterval returns busyInterval on a busy node, twice that far above busyRate, and below it a half, a quarter or none.
 // Nodes with different intervals therefore still share the multiples of the longer one.
 func (m *Meter) GetInterval(busyInterval time.Duration) time.Duration {
-	switch load := m.getRate() / m.busyRate; {
+	switch load := m.GetRate() / m.busyRate; {
 	case load >= 2.2 && load < 6: // Beyond that, batches of busyInterval are large enough.
 		return 2 * busyInterval
 	case load >= 1:
@@ -59,7 +59,8 @@ func (m *Meter) GetInterval(busyInterval time.Duration) time.Duration {
 	}
 }
 
-func (m *Meter) getRate() float64 {
+// GetRate returns the events per second of the latest sample.
+func (m *Meter) GetRate() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if elapsed := time.Since(m.sampleStart); elapsed >= sampleDuration {

@@ -162,7 +162,7 @@ func encodePartition(partition *placement.Partition, changedAt uint64) *controlp
 		Members: partition.Members, Standbys: partition.Standbys, FormerMembers: partition.FormerMembers,
 		Unmerged: partition.Unmerged, Reconciled: partition.Reconciled, Complete: partition.Complete, Lost: partition.Lost, Relabeled: partition.Relabeled,
 		MoveSource: partition.Move.Source, MoveTarget: partition.Move.Target, IsMoveCopied: partition.Move.IsCopied, Replaced: partition.Replaced,
-		IsPartlyChecked: partition.IsPartlyChecked,
+		IsPartlyChecked: partition.IsPartlyChecked, Intake: partition.Intake, IntakeOnlyCount: uint32(partition.IntakeOnlyCount),
 	}
 }
 
@@ -187,5 +187,6 @@ func (m *Map) decodePartition(record *controlpb.Partition) *placement.Partition 
 		FormerMembers: resolveIDs(record.FormerMembers), Unmerged: resolveIDs(record.Unmerged), Relabeled: resolveIDs(record.Relabeled),
 		Reconciled: resolveIDs(record.Reconciled), Complete: resolveIDs(record.Complete), Lost: resolveIDs(record.Lost),
 		Replaced: resolveIDs(record.Replaced), IsPartlyChecked: record.IsPartlyChecked,
+		Intake: resolveIDs(record.Intake), IntakeOnlyCount: min(int(record.IntakeOnlyCount), len(record.Standbys)),
 	}
 }

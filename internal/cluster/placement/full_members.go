@@ -27,7 +27,7 @@ func (p *memberPlanner) relieveFullMembers() {
 			if allowedCounts[nodeID] == 0 || slices.Contains(partition.Reconciled, nodeID) || p.isReconciling(partition) || !p.canStartMove(index) {
 				continue
 			}
-			if destination := p.findReplacement(p.listDomains(set, nodeID), partition.Standbys); destination != nil {
+			if destination := p.findReplacement(p.listDomains(set, nodeID), partition.ListFailoverStandbys()); destination != nil {
 				p.moveAssignment(set, p.byID[nodeID], destination)
 				allowedCounts[nodeID]--
 			}

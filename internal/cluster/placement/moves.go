@@ -152,7 +152,7 @@ func (p *memberPlanner) repairMembers(index int) {
 			p.moveAssignment(set, member, incoming)
 		}
 	}
-	p.replaceNodes(set, (*candidate).hasFailed, partition.Standbys)
+	p.replaceNodes(set, (*candidate).hasFailed, partition.ListFailoverStandbys())
 	p.addSecondCopies(set, partition)
 	p.switchMembers(index)
 }
@@ -167,7 +167,7 @@ func (b *balancer) addSecondCopies(members []string, partition *Partition) {
 	byPeerCount := slices.SortedStableFunc(slices.Values(members), func(x, y string) int { return countPeers(y) - countPeers(x) })
 	for _, nodeID := range byPeerCount {
 		if source := b.byID[nodeID]; source.IsOverdue && b.countUp(members) < MemberCount-1 {
-			if destination := b.findReplacement(b.listDomains(members, nodeID), partition.Standbys); destination != nil {
+			if destination := b.findReplacement(b.listDomains(members, nodeID), partition.ListFailoverStandbys()); destination != nil {
 				b.moveAssignment(members, source, destination)
 			}
 		}
@@ -202,7 +202,7 @@ func (p *memberPlanner) evacuateMember(index int) {
 		member := p.byID[nodeID]
 		isFullTarget := member.IsFull && member.IsUp() && p.mustReceiveCopies(partition, nodeID)
 		if (member.IsDraining || isFullTarget) && p.canStartMove(index) {
-			destination := p.findReplacement(p.listDomains(set, nodeID), partition.Standbys)
+			destination := p.findReplacement(p.listDomains(set, nodeID), partition.ListFailoverStandbys())
 			for _, primaryID := range p.getPrimarySet(index) {
 				if !isFullTarget && p.canReplace(set, member, p.byID[primaryID]) {
 					destination = p.byID[primaryID]

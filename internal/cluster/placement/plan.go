@@ -28,6 +28,8 @@ type Input struct {
 	Space Space
 	// PartitionsPerCopyset is constant for a table. Zero means 1.
 	PartitionsPerCopyset int
+	// NodesPerIntakeSet nodes in service share one intake set. Zero means no intake.
+	NodesPerIntakeSet int
 }
 
 func (i *Input) hasRestarted(nodeID string) bool { return i.Rejoined[nodeID] || i.LostDisks[nodeID] }
@@ -46,13 +48,10 @@ func NewTable(partitionCount int, input Input) (Table, error) {
 		}
 	}
 	members.rebalance(chains, allowMove)
-	table := make(Table, partitionCount)
+	table, intake := make(Table, partitionCount), planIntakeSets(nil, &input)
 	for index := range table {
-		chain := chains[index%len(chains)]
-		table[index] = &Partition{
-			ID: PartitionID(index), Version: input.Version, StampEpoch: input.GCEpoch,
-			Members: chain, Standbys: standbys.planStandbys(chain, nil),
-		}
+		id, chain := PartitionID(index), chains[index%len(chains)]
+		table[index] = new(intake.newWriteSet(id, chain, standbys.planStandbys(chain, nil)).newPartition(id, &input))
 	}
 	return table, nil
 }
@@ -65,22 +64,23 @@ func (t Table) Plan(input Input) Table {
 
 	standbySets := make([][]string, len(t))
 	for index, partition := range t {
-		standbySets[index] = partition.Standbys
+		standbySets[index] = partition.ListFailoverStandbys()
 	}
 	standbys := newBalancer(input.Nodes, standbySets, input.Version+1)
-	next := make(Table, len(t))
+	next, intake := make(Table, len(t)), planIntakeSets(t, &input)
 	for index, partition := range t {
 		members := planner.members[index]
-		next[index] = partition.withHolders(members, standbys.planStandbys(members, partition.Standbys), planner.getMove(index), &input, planner.byID)
+		writers := intake.newWriteSet(partition.ID, members, standbys.planStandbys(members, standbySets[index]))
+		next[index] = partition.withHolders(writers, planner.getMove(index), &input, planner.byID)
 	}
 	return next
 }
 
-// withHolders returns p with the given members, standbys and move, or p itself if nothing changes.
+// withHolders returns p with the given writers and move, or p itself if nothing changes.
 // Every other holder, and the target of a cancelled move, becomes a former member unless it is removed.
-func (p *Partition) withHolders(members, standbys []string, move Move, input *Input, nodes map[string]*candidate) *Partition {
-	next := Partition{ID: p.ID, Version: input.Version, StampEpoch: input.GCEpoch, Members: members, Standbys: standbys, Lost: p.Lost, Move: move}
-	next.Relabeled, next.IsPartlyChecked = p.Relabeled, p.IsPartlyChecked
+func (p *Partition) withHolders(writers writeSet, move Move, input *Input, nodes map[string]*candidate) *Partition {
+	next, members := writers.newPartition(p.ID, input), writers.members
+	next.Lost, next.Move, next.Relabeled, next.IsPartlyChecked = p.Lost, move, p.Relabeled, p.IsPartlyChecked
 	earlierHolders := slices.Concat(p.Members, p.Standbys, p.FormerMembers, p.Unmerged, input.Imported)
 	if p.IsMoving() && move.Target != p.Move.Target {
 		earlierHolders = append(earlierHolders, p.Move.Target)
@@ -101,8 +101,7 @@ func (p *Partition) withHolders(members, standbys []string, move Move, input *In
 			next.Unmerged = appendIfAbsent(next.Unmerged, nodeID)
 		}
 	}
-	if !hasRejoinedHolder && slices.Equal(members, p.Members) && slices.Equal(standbys, p.Standbys) &&
-		slices.Equal(next.FormerMembers, p.FormerMembers) {
+	if !hasRejoinedHolder && writers.matchesPartition(p) && slices.Equal(next.FormerMembers, p.FormerMembers) {
 		if move.IsCopied = p.Move.IsCopied && move.Target == p.Move.Target && !input.hasRestarted(move.Target); move == p.Move {
 			return p
 		}

@@ -33,7 +33,7 @@ func (t Table) Locate(hash [32]byte) *Partition {
 // are disjoint.
 type Partition struct {
 	ID PartitionID
-	// Version increases when Members or Standbys change, and when a holder restarts or returns
+	// Version increases when Members, Standbys or Intake change, and when a holder restarts or returns
 	// from being down. Reports from repair do not change it.
 	Version uint64
 	// StampEpoch is the GC epoch at which Version was assigned. Holders treat every block of the
@@ -44,6 +44,10 @@ type Partition struct {
 	// Standbys receive writes in place of an unavailable member. A standby may share its domain
 	// with a member or another standby, so a writer must check the domains of the nodes it picks.
 	Standbys []string
+	// Intake is nil, or the members and standbys that take small blocks under load. See intake.go.
+	Intake []string
+	// IntakeOnlyCount is the number of nodes at the end of Standbys that are there only because they are in Intake.
+	IntakeOnlyCount int
 	// FormerMembers are earlier members and standbys that may still hold blocks. They are sources
 	// for reads and repair, and accept no writes or pins.
 	FormerMembers []string

@@ -43,7 +43,7 @@ func (h clusterEndpoints) listPartitions(ctx context.Context, call *call) error 
 	list := api.PartitionList{Partitions: make([]api.Partition, len(current.Table))}
 	for index, partition := range current.Table {
 		list.Partitions[index] = api.Partition{
-			ID: index, Version: partition.Version, Members: partition.Members, Standbys: partition.Standbys,
+			ID: index, Version: partition.Version, Members: partition.Members, Standbys: partition.Standbys, Intake: partition.Intake,
 			FormerMembers: partition.FormerMembers, Reconciled: partition.Reconciled, Incoming: partition.Move.Target, Outgoing: partition.Move.Source,
 		}
 	}

@@ -65,6 +65,9 @@ const (
 	// default because it triples the gateway's egress and encryption; select it where gateways
 	// have bandwidth to spare. See journal/block-replication.md.
 	TopologyParallel Topology = "parallel"
+	// TopologyIntake is TopologyAutomatic, but sends small blocks to intake nodes at any load. It is off by default because
+	// a write-back of few blocks costs more than it saves; select it for tests. See journal/grouping-small-blocks.md.
+	TopologyIntake Topology = "intake"
 )
 
 // Cluster settings.
@@ -74,8 +77,8 @@ var (
 	MinHedgeDelay = settings.Duration("storage.min_hedge_delay", 30*time.Millisecond,
 		"Lower bound of the adaptive delay after which a gateway bypasses a slow storage node.")
 	WriteTopology = settings.Enum("storage.write_topology",
-		"Whether storage nodes forward blocks (chain), the gateway sends all three copies (parallel), or it does so for small saves (automatic).",
-		TopologyAutomatic, TopologyChain, TopologyParallel)
+		"Whether storage nodes forward blocks (chain), the gateway sends all three copies (parallel), or it does so for small saves (automatic). intake is automatic, and uses intake nodes at any load.",
+		TopologyAutomatic, TopologyChain, TopologyParallel, TopologyIntake)
 )
 
 // Block is a block's bytes with their hash and CRC32C.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tessera-drive/tessera/internal/base/pacing"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/base/workclass"
@@ -65,9 +66,11 @@ type Client struct {
 
 	// interactiveReads carries the reads of up to about 1 MiB.
 	interactiveReads lane
+	intake           intakePolicy
 
 	hedgeCount        *prometheus.CounterVec
 	standbyWriteCount prometheus.Counter
+	intakeWriteCount  prometheus.Counter
 	pinCopyCount      prometheus.Counter
 }
 
@@ -81,11 +84,15 @@ func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 		pins: lane{pool: latencyPool}, reads: lane{pool: runtime.NewPool()}, backgroundPool: runtime.NewPool(),
 		readHedges:       readHedgeLimiter{budget: byteBudget{limit: maxHedgedReadBytes}},
 		interactiveReads: lane{pool: runtime.NewPool()},
+		intake:           intakePolicy{smallWrites: pacing.NewMeter(1)},
 		hedgeCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tessera_block_hedges_total", Help: "Block requests that exceeded the hedge delay.",
 		}, []string{"operation"}),
 		standbyWriteCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tessera_block_standby_writes_total", Help: "Blocks written to a standby in place of a member.",
+		}),
+		intakeWriteCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "tessera_block_intake_writes_total", Help: "Small blocks sent to intake nodes.",
 		}),
 		pinCopyCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tessera_block_pin_copies_total", Help: "Under-replicated blocks that a pin had to copy.",

@@ -37,8 +37,10 @@ func (s nodeSet) iterateIndexes() iter.Seq[int] {
 const (
 	costConfirmed = 0
 	costInFlight  = 1
-	costMember    = 2
-	costStandby   = 3
+	costPreferred = 2
+	costMember    = 3
+	costStandby   = 4
+	costIntake    = 5
 	costLate      = 10
 	costSuspect   = 30
 	costFull      = 100
@@ -67,6 +69,11 @@ type holderList struct {
 	holders []holder
 	// current is the members and standbys.
 	current nodeSet
+	// intake is the intake set, and failover is current without the standbys that are only in that set.
+	intake, failover nodeSet
+	// isIntakeOpen is set while the intake nodes can write back.
+	isIntakeOpen bool
+	clientSite   string
 	// quorums lists every three current nodes in distinct failure domains.
 	quorums []nodeSet
 	// isOnlyGateway is that of the clusterView.
@@ -146,12 +153,12 @@ func groupBySite(chain []holder) {
 }
 
 // selectWriteQuorum returns the nodes to which a new write of class goes, or 0.
-func (l *holderList) selectWriteQuorum(class workclass.Class) nodeSet {
-	return l.selectQuorum(0, func(index int) int { return l.getWriteCost(index, class) })
+func (l *holderList) selectWriteQuorum(class workclass.Class, preferred nodeSet) nodeSet {
+	return l.selectQuorum(0, func(index int) int { return l.getWriteCost(index, class, preferred) })
 }
 
 // getWriteCost returns the cost of a node to which nothing has been sent.
-func (l *holderList) getWriteCost(index int, class workclass.Class) int {
+func (l *holderList) getWriteCost(index int, class workclass.Class, preferred nodeSet) int {
 	candidate, penalty := l.holders[index], 0
 	isSuspect := candidate.health.isSuspectFor(class)
 	if isSuspect && candidate.health.isUnreachable() {
@@ -164,10 +171,14 @@ func (l *holderList) getWriteCost(index int, class workclass.Class) int {
 		return costFull + penalty
 	case isSuspect:
 		return costSuspect + penalty
+	case preferred.contains(index):
+		return costPreferred
 	case memberSet.contains(index):
 		return costMember
-	default:
+	case l.failover.contains(index):
 		return costStandby
+	default:
+		return costIntake
 	}
 }
 
@@ -177,6 +188,7 @@ type clusterView struct {
 	client        *Client
 	lists         []atomic.Pointer[holderList]
 	ringPositions map[string]uint32
+	gatewayCount  int
 	// isOnlyGateway means that a device cannot retry elsewhere, so the client never counts as isolated.
 	isOnlyGateway bool
 }
@@ -190,7 +202,7 @@ func newClusterView(client *Client, clusterMap *clustermap.Map) *clusterView {
 	gateways := clusterMap.ListNodes(clustermap.RoleGateway)
 	return &clusterView{
 		Map: clusterMap, client: client, lists: make([]atomic.Pointer[holderList], len(clusterMap.Table)), ringPositions: positions,
-		isOnlyGateway: len(gateways) == 1 && gateways[0].ID == client.nodeID,
+		isOnlyGateway: len(gateways) == 1 && gateways[0].ID == client.nodeID, gatewayCount: len(clusterMap.ListGatewayURLs()),
 	}
 }
 
@@ -206,7 +218,7 @@ func (v *clusterView) locateHolders(hash block.Hash) *holderList {
 
 func (v *clusterView) resolveHolders(partition *placement.Partition) *holderList {
 	currentCount := min(len(partition.Members)+len(partition.Standbys), maxNodeSetSize)
-	list := &holderList{partition: partition, current: 1<<currentCount - 1, isOnlyGateway: v.isOnlyGateway}
+	list := &holderList{partition: partition, current: 1<<currentCount - 1, isOnlyGateway: v.isOnlyGateway, clientSite: v.client.site}
 	site := v.client.site
 	spansSites := site != "" && slices.ContainsFunc(partition.Members, func(nodeID string) bool { return v.Nodes[nodeID].Site != site })
 	for _, nodeID := range partition.Holders() {
@@ -214,6 +226,7 @@ func (v *clusterView) resolveHolders(partition *placement.Partition) *holderList
 			Node: v.Nodes[nodeID], health: v.client.getHealth(nodeID), ringPosition: v.ringPositions[nodeID], isNearby: spansSites && v.Nodes[nodeID].Site == site,
 		})
 	}
+	list.resolveIntake()
 	isDistinct := func(a, b int) bool { return !list.holders[a].SharesFailureDomain(&list.holders[b].Node.Node) }
 	for third := range currentCount {
 		for second := range third {

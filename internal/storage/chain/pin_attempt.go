@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,12 +83,16 @@ func newPinAttempt(view *clusterView, refs []block.Ref, mode PinMode, locateHold
 	return a
 }
 
-// run asks the members, then the standbys, and waits until a quorum has answered for each block.
+// run asks the members, then the intake nodes, then the other standbys, and waits until a quorum has answered for each block.
 // Copying starts only on such answers, so a cluster that is merely slow receives no extra load.
 func (a *pinAttempt) run(ctx context.Context, deadline time.Time) error {
 	client := a.view.client
-	for _, selectNodes := range []func(*holderList) nodeSet{selectFirstPinTargets, func(list *holderList) nodeSet { return list.current }} {
-		delay := client.getHedgeDelay(&client.pins) + a.askNodes(selectNodes)
+	for index, selectNodes := range []func(*holderList) nodeSet{selectFirstPinTargets, selectSecondPinTargets, func(list *holderList) nodeSet { return list.current }} {
+		diskTime, hasAsked := a.askNodes(selectNodes)
+		if !hasAsked && index == 2 {
+			break
+		}
+		delay := client.getHedgeDelay(&client.pins) + diskTime
 		if !a.waitUntil(ctx, delay, func() bool { return a.unconfirmedCount == 0 || a.awaitedCallCount == 0 }) {
 			client.hedgeCount.WithLabelValues("pin").Inc()
 		}
@@ -131,6 +136,9 @@ func selectFirstPinTargets(list *holderList) nodeSet {
 	return memberSet
 }
 
+// selectSecondPinTargets expects a small block that the members lack on the intake nodes.
+func selectSecondPinTargets(list *holderList) nodeSet { return cmp.Or(list.intake, list.current) }
+
 func (a *pinAttempt) hasPin(matches func(blockPin) bool) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -163,7 +171,7 @@ func (a *pinAttempt) waitUntil(ctx context.Context, timeout time.Duration, condi
 
 // askNodes sends each selected node one request for all its unconfirmed blocks, and returns the
 // time that the largest request needs for verification.
-func (a *pinAttempt) askNodes(selectNodes func(*holderList) nodeSet) (diskTime time.Duration) {
+func (a *pinAttempt) askNodes(selectNodes func(*holderList) nodeSet) (diskTime time.Duration, hasAsked bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	calls := map[*nodeHealth]*pinCall{}
@@ -186,7 +194,7 @@ func (a *pinAttempt) askNodes(selectNodes func(*holderList) nodeSet) (diskTime t
 	for _, call := range calls {
 		diskTime = max(diskTime, a.startCallLocked(call))
 	}
-	return diskTime
+	return diskTime, len(calls) > 0
 }
 
 func (a *pinAttempt) startCallLocked(call *pinCall) (diskTime time.Duration) {

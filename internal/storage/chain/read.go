@@ -41,7 +41,7 @@ func (c *Client) readBlock(ctx context.Context, request readRequest, shouldAskDo
 		if err := credit.acquire(ctx, &ticket{byteCount: int64(request.getSize())}, deadline); err != nil {
 			return err
 		}
-		data, err = c.readFromHolders(ctx, request, c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), &credit, *deadline)
+		data, err = c.readFromHolders(ctx, request, c.intake.orderHolders(c.getView().locateHolders(ref.Hash), ref, shouldAskDownNodes), &credit, *deadline)
 		credit.release(err == nil)
 		return err
 	}
@@ -133,6 +133,7 @@ func (c *Client) readFromHolders(ctx context.Context, request readRequest, holde
 			unansweredCount, nextReservedBytes, shouldAskNext = unansweredCount-1, 0, true
 			if c.verifyReply(request, reply) {
 				traffic.latency.observe(reply.latency)
+				c.intake.recordRead(c.getView().locateHolders(ref.Hash), ref, reply.source.ID)
 				return reply.data, nil
 			}
 			if reply.source.IsUp() {

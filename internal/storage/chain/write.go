@@ -57,6 +57,9 @@ func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch ui
 	if len(writes) == 0 {
 		return NoEpoch, nil
 	}
+	if !traffic.isBulk() && writes[0].list == nil { // The copies of a pin have a list, and go to the members.
+		c.selectIntakeWrites(writes)
+	}
 	if len(writes) == 1 || len(writes) <= maxGroupBlocks && byteCount <= maxGroupBytes {
 		return c.writeGroup(ctx, traffic, writes)
 	}
@@ -105,7 +108,7 @@ func newWriteTicket(view *clusterView, class workclass.Class, writes []blockWrit
 		byteCount := int64(len(write.block.Data)) + blockOverhead
 		created.byteCount += byteCount
 		list := view.locateHolders(write.block.Hash)
-		for holderIndex := range (list.selectWriteQuorum(class) &^ write.confirmed).iterateIndexes() {
+		for holderIndex := range (list.selectWriteQuorum(class, write.getPreferredNodes(list)) &^ write.confirmed).iterateIndexes() {
 			created.addCharge(list.holders[holderIndex].health, byteCount)
 		}
 	}

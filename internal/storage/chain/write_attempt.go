@@ -29,6 +29,8 @@ type blockWrite struct {
 	block Block
 	list  *holderList
 	phase writePhase
+	// prefersIntake is the decision of selectIntakeWrites.
+	prefersIntake bool
 	// confirmed nodes hold a durable copy.
 	confirmed nodeSet
 	// mayHaveData nodes were in the chain, so they are asked to confirm before they are sent the bytes again.
@@ -58,7 +60,7 @@ func (w *blockWrite) getCost(index int, class workclass.Class) int {
 	case w.inFlight.contains(index):
 		return costInFlight
 	default:
-		return w.list.getWriteCost(index, class)
+		return w.list.getWriteCost(index, class, w.getPreferredNodes(w.list))
 	}
 }
 
@@ -86,7 +88,7 @@ type writeAttempt struct {
 const maxParallelBlockSize = 64 << 10
 
 func (a *writeAttempt) shouldUseChain(topology Topology, blockSize int) bool {
-	if topology == TopologyAutomatic {
+	if topology == TopologyAutomatic || topology == TopologyIntake {
 		return a.request.IsBulk || blockSize > maxParallelBlockSize
 	}
 	return topology == TopologyChain
@@ -113,7 +115,7 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite, he
 		}
 		write.list = list
 		isChained := a.shouldUseChain(topology, len(write.block.Data)) || fault.IsDefectEnabled(fault.AcknowledgeTwoCopies)
-		if quorum := list.selectWriteQuorum(traffic.credit.class); isChained && write.confirmed == 0 && quorum != 0 {
+		if quorum := list.selectWriteQuorum(traffic.credit.class, write.getPreferredNodes(list)); isChained && write.confirmed == 0 && quorum != 0 {
 			a.sendToChainLocked(write, quorum)
 		} else {
 			a.advanceLocked(write, nil)
@@ -138,7 +140,7 @@ func (a *writeAttempt) abort(cause error) error {
 func (a *writeAttempt) listUnwritten() (unwritten []blockWrite) {
 	for index := range a.writes {
 		if write := &a.writes[index]; write.phase != phaseWritten {
-			unwritten = append(unwritten, blockWrite{block: write.block, list: write.list, confirmed: write.confirmed})
+			unwritten = append(unwritten, blockWrite{block: write.block, list: write.list, confirmed: write.confirmed, prefersIntake: write.prefersIntake})
 		}
 	}
 	return unwritten
@@ -289,7 +291,9 @@ func (a *writeAttempt) finishLocked(write *blockWrite, err error) {
 		}
 	} else {
 		write.phase = phaseWritten
-		if write.confirmed&memberSet != memberSet {
+		if write.getPreferredNodes(write.list) != memberSet {
+			a.view.client.intakeWriteCount.Inc()
+		} else if write.confirmed&memberSet != memberSet {
 			a.view.client.standbyWriteCount.Inc()
 		}
 		for index := range write.late.iterateIndexes() {

@@ -190,7 +190,7 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 	if s.unmarked[partition] = later; len(later.epochs) == 0 {
 		delete(s.unmarked, partition)
 	}
-	isProtected := s.getMinimumStamp(partition) >= scope.Epoch && len(set.epochs) > 0
+	isProtected := s.GetMinimumStamp(partition) >= scope.Epoch && len(set.epochs) > 0
 	isDeferred := isProtected || set.isTruncated || s.handOffs.hasRunSince(partition, scope.Epoch) || s.repairs.hasRunSince(partition, scope.Epoch)
 	s.lastSweeps[partition] = sweepResult{scope.Epoch, isDeferred, strings.Clone(scope.JobId), trashedCount}
 	return &gcpb.SweepResponse{TrashedCopies: uint64(trashedCount), IsDeferred: isDeferred}, nil
@@ -199,7 +199,7 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 func (s *Sweeper) trashBatch(partition placement.PartitionID, hashes []block.Hash, epochs map[block.Hash]uint64) (trashedCount int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	minimumStamp := s.getMinimumStamp(partition)
+	minimumStamp := s.GetMinimumStamp(partition)
 	for _, hash := range hashes {
 		if minimumStamp < epochs[hash] {
 			trashedCount += s.store.Trash([]block.Hash{hash}, epochs[hash], s.getTime())
@@ -247,6 +247,11 @@ func (s *Sweeper) TrackRepair(partition placement.PartitionID) (finish func()) {
 	return func() { s.repairs.addRunningCount(partition, -1) }
 }
 
+// TrackWriteBack is TrackRepair for copies that keep their stamps. finish receives the lowest of those.
+func (s *Sweeper) TrackWriteBack(partition placement.PartitionID) (finish func(lowestStamp uint64)) {
+	return s.repairs.startStampedTransfer(partition)
+}
+
 // TrackHandOff records that this node sends or adopts blocks of partition until finish is called.
 func (s *Sweeper) TrackHandOff(partition placement.PartitionID) (finish func()) {
 	s.handOffs.addRunningCount(partition, 1)
@@ -261,7 +266,7 @@ func (s *Sweeper) TrackHandOff(partition placement.PartitionID) (finish func()) 
 func (s *Sweeper) GetCondemnation(partition placement.PartitionID) (isCondemned func(segment.Info) bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	set, minimumStamp := s.unmarked[partition], s.getMinimumStamp(partition)
+	set, minimumStamp := s.unmarked[partition], s.GetMinimumStamp(partition)
 	if len(set.epochs) == 0 || set.historyID != s.getMap().HistoryID {
 		return nil
 	}
@@ -278,8 +283,8 @@ func (s *Sweeper) ReportDamage(hash block.Hash) {
 	}
 }
 
-// getMinimumStamp returns the stamp that every block of partition is treated as having at least.
-func (s *Sweeper) getMinimumStamp(partition placement.PartitionID) uint64 {
+// GetMinimumStamp returns the stamp that every block of partition is treated as having at least.
+func (s *Sweeper) GetMinimumStamp(partition placement.PartitionID) uint64 {
 	return max(s.startEpoch, s.damageEpochs[partition].Load(), s.getMap().Table[partition].StampEpoch)
 }
 

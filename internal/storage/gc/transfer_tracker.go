@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"math"
 	"sync"
 
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -42,6 +43,21 @@ func (t *transferTracker) addRunningCount(partition placement.PartitionID, delta
 	state := t.states[partition]
 	state.runningCount, state.epoch = state.runningCount+delta, max(t.newestEpoch, state.newestEpoch)
 	t.states[partition] = state
+}
+
+// startStampedTransfer is addRunningCount for a transfer that leaves no record if no observed epoch could condemn its blocks.
+func (t *transferTracker) startStampedTransfer(partition placement.PartitionID) (finish func(lowestStamp uint64)) {
+	addRunningCount := func(delta int, lowestStamp uint64) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		state := t.states[partition]
+		if state.runningCount += delta; lowestStamp < max(t.newestEpoch, state.newestEpoch) {
+			state.epoch = max(t.newestEpoch, state.newestEpoch)
+		}
+		t.states[partition] = state
+	}
+	addRunningCount(1, math.MaxUint64)
+	return func(lowestStamp uint64) { addRunningCount(-1, lowestStamp) }
 }
 
 func (t *transferTracker) hasRunSince(partition placement.PartitionID, epoch uint64) bool {

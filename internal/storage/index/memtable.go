@@ -38,8 +38,10 @@ func sortLog(log []Entry, bounds Range) []Entry {
 		position int
 	}
 	var keys []key
+	// One comparison, which the processor predicts, excludes nearly all entries from a narrow range.
+	firstPrefix, prefixSpan := getPrefix(&bounds.First), getPrefix(&bounds.Last)-getPrefix(&bounds.First)
 	for position := range log {
-		if hash := &log[position].Hash; !isLess(hash, &bounds.First) && !isLess(&bounds.Last, hash) {
+		if hash := &log[position].Hash; getPrefix(hash)-firstPrefix <= prefixSpan && !isLess(hash, &bounds.First) && !isLess(&bounds.Last, hash) {
 			keys = append(keys, key{getPrefix(hash), position})
 		}
 	}

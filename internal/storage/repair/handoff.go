@@ -28,9 +28,13 @@ func (r *Replica) handOff(ctx context.Context, partition placement.PartitionID) 
 		return !slices.Contains(entry.Reconciled, nodeID) && (!clusterMap.Nodes[nodeID].IsFull || !entry.IsFormerMember(r.config.NodeID))
 	}
 	if !slices.ContainsFunc(entry.Members, isPulling) && clusterMap.CountUp(entry.Members) == placement.MemberCount {
-		defer r.config.TrackHandOff(partition)()
+		moveWindow := r.writeBackWindow
+		if !entry.IsIntake(r.config.NodeID) {
+			moveWindow = r.handOffWindow
+			defer r.config.TrackHandOff(partition)()
+		}
 		for _, listed := range r.splitPartition(partition, uint64(r.config.Store.Count(partition))) {
-			if err := r.handOffWindow(ctx, entry, listed); err != nil {
+			if err := moveWindow(ctx, entry, listed); err != nil {
 				return err
 			}
 		}
@@ -43,10 +47,22 @@ func (r *Replica) handOff(ctx context.Context, partition placement.PartitionID) 
 
 func (r *Replica) handOffWindow(ctx context.Context, entry *placement.Partition, listed window) error {
 	retained, condemned, err := r.listWindow(ctx, listed, heldCopies)
-	for remainder := append(retained, condemned...); len(remainder) > 0 && err == nil; {
+	if err != nil {
+		return err
+	}
+	return r.handOffRefs(ctx, entry, append(retained, condemned...), throttle.Maintenance)
+}
+
+// handOffRefs hands off refs in batches. class is throttle.Maintenance or throttle.WriteBack.
+func (r *Replica) handOffRefs(ctx context.Context, entry *placement.Partition, refs block.List, class throttle.Class) (err error) {
+	for len(refs) > 0 && err == nil {
+		batchBytes := throttle.MaxBatchBytes
+		if class != throttle.WriteBack {
+			batchBytes = r.config.Throttle.BatchBytes()
+		}
 		var batch block.List
-		batch, remainder = r.CutBatch(remainder)
-		err = r.handOffBatch(ctx, entry, batch)
+		batch, refs = cutBatch(refs, batchBytes)
+		err = r.handOffBatch(ctx, entry, batch, class == throttle.WriteBack)
 	}
 	return err
 }
@@ -54,14 +70,17 @@ func (r *Replica) handOffWindow(ctx context.Context, entry *placement.Partition,
 // handOffBatch drops the blocks of batch that every member pins and verifies after prepareDrop.
 // A block is kept if it was pinned here, the partition version changed, or another handoff of the
 // partition began in the meantime.
-func (r *Replica) handOffBatch(ctx context.Context, entry *placement.Partition, batch block.List) error {
-	generation, epoch := r.prepareDrop(entry.ID, batch)
+func (r *Replica) handOffBatch(ctx context.Context, entry *placement.Partition, batch block.List, isWriteBack bool) error {
+	generation, epoch := r.prepareDrop(entry.ID, batch, isWriteBack)
+	if isWriteBack && epoch < r.config.GetMinimumStamp(entry.ID) {
+		return fmt.Errorf("the minimum stamp of partition %d has risen above epoch %d since its listing", entry.ID, epoch)
+	}
 	// Members that have not reconciled may lack blocks, which the others then need not verify.
 	members := slices.SortedStableFunc(slices.Values(entry.Members), func(x, y string) int {
 		return min(slices.Index(entry.Reconciled, x), 0) - min(slices.Index(entry.Reconciled, y), 0)
 	})
 	for _, member := range members {
-		request := &repairpb.AdoptRequest{Scope: makeScope(entry), Source: r.config.NodeID, Epoch: epoch, Refs: batch.Pack()}
+		request := &repairpb.AdoptRequest{Scope: makeScope(entry), Source: r.config.NodeID, Epoch: epoch, Refs: batch.Pack(), IsWriteBack: isWriteBack}
 		response, err := r.config.GetPeer(member).Adopt(ctx, request)
 		if err != nil {
 			return fmt.Errorf("hand off to %s: %w", member, err)
@@ -98,13 +117,15 @@ func listHashes(refs block.List) []block.Hash {
 
 // prepareDrop flags batch in the store and returns the epoch that the members' pins must reach.
 // The stamps are read after the flags are set, so they cover every pin that does not clear a flag.
-func (r *Replica) prepareDrop(partition placement.PartitionID, batch block.List) (generation, epoch uint64) {
+func (r *Replica) prepareDrop(partition placement.PartitionID, batch block.List, isWriteBack bool) (generation, epoch uint64) {
 	hashes := listHashes(batch)
 	r.dropMutex.Lock()
 	defer r.dropMutex.Unlock()
 	r.dropGenerations[partition]++
 	r.config.Store.PrepareDrop(hashes)
-	epoch = r.config.Cluster.Map().GCEpoch
+	if !isWriteBack {
+		epoch = r.config.Cluster.Map().GCEpoch
+	}
 	for _, hash := range hashes {
 		stored, _ := r.config.Store.Lookup(hash)
 		epoch = max(epoch, stored.Stamp)
@@ -125,20 +146,20 @@ func (r *Replica) Adopt(ctx context.Context, request *repairpb.AdoptRequest) (*r
 	if !entry.IsMember(r.config.NodeID) {
 		return nil, fmt.Errorf("%s is not a member of partition %d", r.config.NodeID, entry.ID)
 	}
-	defer r.config.TrackHandOff(entry.ID)()
-	epoch := max(request.Epoch, r.config.Cluster.Map().GCEpoch)
-	results, err := r.VerifyBlocks(ctx, refs, throttle.Maintenance)
-	if err != nil {
-		return nil, err
-	}
 	var missing block.List
-	for index, result := range results {
-		if result != nil {
-			missing = append(missing, refs[index])
+	epoch, class := request.Epoch, throttle.WriteBack
+	if request.IsWriteBack {
+		defer r.config.TrackWriteBack(entry.ID)(epoch)
+		missing = findUnpinned(r.config.Store, refs, epoch)
+	} else {
+		defer r.config.TrackHandOff(entry.ID)()
+		epoch, class = max(epoch, r.config.Cluster.Map().GCEpoch), throttle.Maintenance
+		if missing, err = r.findUnverified(ctx, refs); err != nil {
+			return nil, err
 		}
 	}
 	if len(missing) > 0 && !r.config.Cluster.Map().Nodes[r.config.NodeID].IsFull {
-		if missing, err = r.copyBlocks(ctx, request.Source, missing, throttle.Maintenance); err != nil && !errors.Is(err, errUnreadableSource) {
+		if missing, err = r.copyBlocks(ctx, request.Source, missing, class); err != nil && !errors.Is(err, errUnreadableSource) {
 			return nil, err
 		}
 	}
@@ -151,4 +172,15 @@ func (r *Replica) Adopt(ctx context.Context, request *repairpb.AdoptRequest) (*r
 		return nil, ErrStaleVersion
 	}
 	return response, nil
+}
+
+// findUnverified returns the refs of which this node has no copy with the right hash.
+func (r *Replica) findUnverified(ctx context.Context, refs block.List) (missing block.List, err error) {
+	results, err := r.VerifyBlocks(ctx, refs, throttle.Maintenance)
+	for index, result := range results {
+		if result != nil {
+			missing = append(missing, refs[index])
+		}
+	}
+	return missing, err
 }

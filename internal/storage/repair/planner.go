@@ -29,15 +29,17 @@ const (
 	Move
 	// HandOff moves the blocks of a standby or former member to the members.
 	HandOff
+	// WriteBack is the periodic HandOff of an intake node.
+	WriteBack
 	taskKindCount
 )
 
 // String returns the name of the kind for logs and metrics.
 func (k TaskKind) String() string {
-	return [...]string{"survey", "transfer", "last_copy_transfer", "move", "handoff"}[k]
+	return [...]string{"survey", "transfer", "last_copy_transfer", "move", "handoff", "write_back"}[k]
 }
 
-var concurrencyLimits = [taskKindCount]int{Survey: 8, Transfer: 8, LastCopyTransfer: 8, Move: 4, HandOff: 4}
+var concurrencyLimits = [taskKindCount]int{Survey: 8, Transfer: 8, LastCopyTransfer: 8, Move: 4, HandOff: 4, WriteBack: 32}
 
 const (
 	minRetryDelay = 100 * time.Millisecond
@@ -58,6 +60,8 @@ type Task struct {
 // Intervals holds the periods of recurring work. Zero disables that work.
 type Intervals struct {
 	Reconcile time.Duration
+	// WriteBack is the time between the write-backs of one intake node and partition. Zero makes them as frequent as other handoffs.
+	WriteBack time.Duration
 }
 
 type partitionState struct {
@@ -67,7 +71,7 @@ type partitionState struct {
 	// copyCount is the number of complete copies, without those of members that have restarted.
 	copyCount int
 
-	needsSurvey, needsTransfer, needsMove, needsHandOff bool
+	needsSurvey, needsTransfer, needsMove, needsHandOff, needsWriteBack bool
 
 	running *Task
 	// isObsolete is set when the running task started under an older version or liveness.
@@ -118,6 +122,11 @@ func (p *Planner) Update(clusterMap *clustermap.Map, now time.Time, intervals In
 			state.needsSurvey = state.needsSurvey || isPeriodDue(p.updateTime, now, intervals.Reconcile, seed)
 		} else if entry.IsIncoming(p.nodeID) {
 			state.needsMove = !entry.Move.IsCopied
+		} else if position := slices.Index(entry.Intake, p.nodeID); position >= 0 && intervals.WriteBack > 0 {
+			// The nodes of a set take turns, so a block reaches the members within a third of the interval.
+			shift := time.Duration(position) * intervals.WriteBack / placement.MemberCount
+			isDue := isPeriodDue(p.updateTime.Add(shift), now.Add(shift), intervals.WriteBack, uint64(entry.ID))
+			state.needsWriteBack = state.needsWriteBack || isDue && p.countBlocks(entry.ID) > 0
 		} else {
 			state.needsHandOff = entry.IsFormerMember(p.nodeID) || p.countBlocks(entry.ID) > 0
 		}
@@ -185,7 +194,7 @@ func (p *Planner) applyEntry(state *partitionState, entry *placement.Partition) 
 	state.copyCount = min(p.clusterMap.CountCopies(entry), p.clusterMap.CountUp(entry.Complete)+p.clusterMap.CountUp(entry.Unmerged))
 	if hasChanged {
 		state.needsSurvey, state.needsTransfer, state.needsMove, state.needsHandOff = entry.IsMember(p.nodeID), false, false, false
-		state.notBefore, state.retryDelay = time.Time{}, 0
+		state.needsWriteBack, state.notBefore, state.retryDelay = false, time.Time{}, 0
 	}
 	return hasChanged
 }
@@ -211,6 +220,8 @@ func (s *partitionState) selectTask(now time.Time) (kind TaskKind, isNeeded *boo
 		return Move, &s.needsMove
 	case s.needsHandOff:
 		return HandOff, &s.needsHandOff
+	case s.needsWriteBack:
+		return WriteBack, &s.needsWriteBack
 	}
 	return 0, nil
 }

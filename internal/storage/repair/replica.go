@@ -79,6 +79,10 @@ type Config struct {
 	TrackHandOff func(placement.PartitionID) (finish func())
 	// TrackRepair tells GC that this node lists and copies blocks of a partition until finish is called.
 	TrackRepair func(placement.PartitionID) (finish func())
+	// TrackWriteBack tells GC that this node lists, sends or adopts the blocks of a write-back until finish is called with their lowest stamp.
+	TrackWriteBack func(placement.PartitionID) (finish func(lowestStamp uint64))
+	// GetMinimumStamp returns the stamp that GC assumes for every local block of a partition.
+	GetMinimumStamp func(placement.PartitionID) uint64
 }
 
 // Backlog is an amount of data that remains to be copied.
@@ -142,7 +146,7 @@ func (r *Replica) Execute(ctx context.Context, task Task) (Outcome, error) {
 		err = r.reconcile(ctx, task.Partition, maxSurveyBytes)
 	case Move:
 		err = r.copyIncomingPartition(ctx, task.Partition)
-	case HandOff:
+	case HandOff, WriteBack:
 		err = r.handOff(ctx, task.Partition)
 	default:
 		err = r.reconcile(ctx, task.Partition, unlimitedBytes)
@@ -225,7 +229,11 @@ func computeCost(refs block.List) (byteCount int) {
 
 // CutBatch splits refs after the first batch, which has at least one reference unless refs is empty.
 func (r *Replica) CutBatch(refs block.List) (batch, remainder block.List) {
-	length, remainingBytes := 0, r.config.Throttle.BatchBytes()
+	return cutBatch(refs, r.config.Throttle.BatchBytes())
+}
+
+func cutBatch(refs block.List, remainingBytes int) (batch, remainder block.List) {
+	length := 0
 	for ; length < min(len(refs), maxBatchLength); length++ {
 		if remainingBytes -= computeCost(refs[length : length+1]); remainingBytes < 0 && length > 0 {
 			break

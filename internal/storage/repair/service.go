@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
@@ -94,7 +95,9 @@ func (s *Service) Run(ctx context.Context) {
 	cancels := map[Task]context.CancelFunc{}
 	results := make(chan taskResult)
 	for {
-		obsolete, started := s.PlanTasks(planner, time.Now(), Intervals{Reconcile: reconcileInterval.Get(s.runtime.Settings)})
+		obsolete, started := s.PlanTasks(planner, time.Now(), Intervals{
+			Reconcile: reconcileInterval.Get(s.runtime.Settings), WriteBack: writeBackInterval.Get(s.runtime.Settings),
+		})
 		for _, task := range obsolete {
 			cancels[task]()
 		}
@@ -139,6 +142,10 @@ func (s *Service) watchMap(ctx context.Context, changes chan<- struct{}) {
 }
 
 func (s *Service) runTask(ctx context.Context, task Task) taskResult {
+	if task.Kind == WriteBack {
+		// The write-backs of one plan would together delay the node's saves beyond the hedge delay.
+		_ = wait.Sleep(ctx, rand.N(planInterval)) // After a cancellation the task fails.
+	}
 	outcome, err := s.Execute(ctx, task)
 	if err == nil || ctx.Err() != nil {
 		return taskResult{task: task, outcome: outcome}

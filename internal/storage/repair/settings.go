@@ -23,6 +23,8 @@ var (
 		"Upper limit of blocks per second that each node copies in, except last copies; 0 disables it.")
 	reconcileInterval = settings.Duration("repair.interval", 10*time.Minute,
 		"Period at which each member compares digests with the other holders; 0 disables it.")
+	writeBackInterval = settings.Duration("storage.write_back_interval", 30*time.Second,
+		"Period at which an intake node moves the blocks of each partition to its members. A longer one makes larger batches.")
 	scrubInterval = settings.Duration("scrub.interval", 14*24*time.Hour,
 		"Period at which every stored block is reread and verified; 0 disables it.")
 )

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/storage/repair/repairpb"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 	"github.com/tessera-drive/tessera/internal/storage/throttle"
@@ -49,13 +50,17 @@ func (r *Replica) Fetch(ctx context.Context, request *repairpb.FetchRequest) (*r
 		return nil, err
 	}
 	class := throttle.Class(min(request.Class, uint32(throttle.Scrub)))
+	readBlock := func(hash block.Hash) ([]byte, error) { return r.readVerified(hash, r.config.Store.Read) }
+	if request.Class == uint32(throttle.WriteBack) {
+		class, readBlock = throttle.WriteBack, r.config.Store.Read // The caller verifies the SHA-256, and has two more sources.
+	}
 	if err := r.config.Throttle.Acquire(ctx, class, computeCost(refs)); err != nil {
 		return nil, err
 	}
 	response := &repairpb.FetchResponse{Blocks: make([][]byte, len(refs))}
 	for index, ref := range refs {
 		// An unreadable block stays empty, and the caller tries its next source.
-		response.Blocks[index], err = r.readVerified(ref.Hash, r.config.Store.Read)
+		response.Blocks[index], err = readBlock(ref.Hash)
 		response.HasUnreadableBlocks = response.HasUnreadableBlocks || errors.Is(err, segment.ErrUnreadable)
 		if err != nil {
 			if err := r.config.AnnounceDamage(ctx, r.config.Store.FindPartition(ref.Hash)); err != nil {

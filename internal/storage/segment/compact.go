@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/storage/index"
@@ -127,10 +128,22 @@ func getDeadBytes(file *segmentFile, state index.Segment) int64 {
 	return max(state.Size-state.FreedBytes-state.ByteCount-headerSize*state.BlockCount, 0)
 }
 
+// listOldSegments returns the segments that have reached Options.GetMinSegmentAge.
+func (s *Store) listOldSegments() []*segmentFile {
+	if s.options.GetMinSegmentAge == nil {
+		return s.files.list()
+	}
+	maxWriteTime := max(int64(time.Since(processStart)-s.options.GetMinSegmentAge()), 0)
+	return slices.DeleteFunc(s.files.list(), func(file *segmentFile) bool { return file.writeTime.Load() > maxWriteTime })
+}
+
 // selectCandidates orders segments by the amount to copy, so that a full disk gains space before it needs any.
 func (s *Store) selectCandidates(minDeadFraction float64) []*segmentFile {
-	referencedBytes := map[uint32]int64{}
-	candidates := slices.DeleteFunc(s.files.list(), func(file *segmentFile) bool {
+	referencedBytes, listSegments := map[uint32]int64{}, s.listOldSegments
+	if minDeadFraction == 0 {
+		listSegments = s.files.list
+	}
+	candidates := slices.DeleteFunc(listSegments(), func(file *segmentFile) bool {
 		if file.isPartiallyIndexed.Load() {
 			return true
 		}

@@ -50,6 +50,8 @@ type segmentFile struct {
 	isIdentified atomic.Bool
 	// verificationExpiry is the time after processStart until which pins rely on the latest check of the file.
 	verificationExpiry atomic.Int64
+	// writeTime is the time after processStart of this process's last write to the file, or 0.
+	writeTime atomic.Int64
 	// isActive is set while the writer may add records.
 	isActive atomic.Bool
 	// isPartiallyIndexed is set if the file may hold the last copy of a block that the index lacks: a

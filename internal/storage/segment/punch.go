@@ -31,7 +31,7 @@ func (s *Store) PunchHoles(ctx context.Context, throttle func(bytes int) error) 
 		return 0, err
 	}
 	defer func() { <-s.compactionSlot }()
-	candidates := slices.DeleteFunc(s.files.list(), func(file *segmentFile) bool {
+	candidates := slices.DeleteFunc(s.listOldSegments(), func(file *segmentFile) bool {
 		state := s.index.GetSegment(file.id)
 		return s.isPunchUnsupported || state.BlockCount == 0 || state.ByteCount < state.BlockCount*minPunchedRecordSize ||
 			getDeadBytes(file, state)+state.FreedBytes-state.PunchedBytes <= state.Size/punchDivisor

@@ -71,6 +71,8 @@ type Options struct {
 	AllowsTrashLog func() bool
 	// AllowsPieceTables, if set, reports whether the cluster version permits records of version 2.
 	AllowsPieceTables func() bool
+	// GetMinSegmentAge, if set, returns the time after its last write during which only Compact with a minDeadFraction of 0 frees a segment's space.
+	GetMinSegmentAge func() time.Duration
 	// WriteCacheSize is how many of the newest written bytes stay in the page cache. 0 means no limit.
 	WriteCacheSize int64
 	// CheckDirectory, if set, fails while a restart would not find Directory. The store then pins nothing.

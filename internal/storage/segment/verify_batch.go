@@ -29,7 +29,7 @@ func (s *Store) PrepareVerifiedPins(refs block.List) (pinVerified func(ref block
 		records = records[count:]
 	}
 	return func(ref block.Ref, epoch uint64) bool {
-		return isIntact[ref.Hash] && s.verifyFileOf(ref.Hash) && s.Pin(ref, epoch) || s.PinVerified(ref, epoch)
+		return isIntact[ref.Hash] && s.Pin(ref, epoch) || s.PinVerified(ref, epoch)
 	}
 }
 
@@ -53,6 +53,9 @@ func (s *Store) verifyNeighbours(records []record, isIntact map[block.Hash]bool)
 	buffer := bufferpool.Get(int(records[len(records)-1].getEnd()) - int(records[0].offset))
 	defer bufferpool.Put(buffer)
 	if s.files.readUncachedAt(buffer, records[0].location) != nil {
+		return
+	}
+	if file := s.files.get(records[0].segmentID); file == nil || s.checkDirectory() != nil || !s.verifyIdentity(file) {
 		return
 	}
 	for _, stored := range records {

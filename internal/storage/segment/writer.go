@@ -244,6 +244,7 @@ func (w *writer) writeBatch(batch []*writeRequest) error {
 func (w *writer) indexBatch(batch []*writeRequest) error {
 	offset, records := w.active.syncedSize.Load(), w.batchRecords[:0]
 	w.active.syncedSize.Store(w.appender.getSize())
+	w.active.writeTime.Store(int64(time.Since(processStart)))
 	// A flush in the middle of the batch then records how far its entries may reach.
 	w.store.index.UpdateSegment(w.active.id, func(state *index.Segment) { state.Size = w.appender.getSize() })
 	for _, request := range batch {

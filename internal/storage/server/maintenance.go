@@ -85,6 +85,7 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	service := repair.NewService(m.runtime, m.control, repair.Config{
 		Store: store, Throttle: m.scheduler, WaitForVersion: waitForVersion,
 		GetCondemnation: sweeper.GetCondemnation, TrackHandOff: sweeper.TrackHandOff, TrackRepair: sweeper.TrackRepair,
+		TrackWriteBack: sweeper.TrackWriteBack, GetMinimumStamp: sweeper.GetMinimumStamp,
 		AnnounceDamage: func(ctx context.Context, partition placement.PartitionID) error {
 			return m.suspects.announceDamage(ctx, store, partition)
 		},

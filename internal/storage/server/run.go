@@ -18,6 +18,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
+	"github.com/tessera-drive/tessera/internal/storage/repair"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 )
 
@@ -76,9 +77,12 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *agen
 		AllowsDirectWrites: func() bool { return DirectWrites.Get(runtime.Settings) },
 		AllowsTrashLog:     func() bool { return controlClient.Map().GetClusterVersion() >= 4 },
 		AllowsPieceTables:  func() bool { return controlClient.Map().GetClusterVersion() >= 4 },
-		WriteCacheSize:     writeCacheSize,
-		CheckDirectory:     runtime.Disk.CheckPath,
-		Logger:             runtime.Logger,
+		GetMinSegmentAge: func() time.Duration {
+			return repair.GetWriteBackHorizon(controlClient.Map(), runtime.NodeID, runtime.Settings)
+		},
+		WriteCacheSize: writeCacheSize,
+		CheckDirectory: runtime.Disk.CheckPath,
+		Logger:         runtime.Logger,
 		OnDamage: func(hash block.Hash) {
 			status.damageCount.Inc()
 			background.reportDamage(hash)

@@ -26,6 +26,8 @@ const (
 	// Scrub rereads stored blocks.
 	Scrub
 	classCount
+	// WriteBack moves the blocks of recent saves from an intake node to their members. Acquire admits it at once.
+	WriteBack
 )
 
 var classWeights = [classCount]float64{LastCopy: 256, Repair: 16, Maintenance: 4, Scrub: 1}
@@ -126,7 +128,7 @@ func (s *Scheduler) recordLimitLocked(now time.Time) {
 
 // Acquire blocks until class may read or write byteCount bytes, or until ctx ends.
 func (s *Scheduler) Acquire(ctx context.Context, class Class, byteCount int) error {
-	if err := ctx.Err(); err != nil {
+	if err := ctx.Err(); err != nil || class == WriteBack {
 		return err
 	}
 	request := &waiter{byteCount: float64(byteCount), granted: make(chan struct{})}

@@ -859,6 +859,8 @@ type Partition struct {
 	Replaced        []string               `protobuf:"bytes,43,rep,name=replaced,proto3" json:"replaced,omitempty"`
 	Relabeled       []string               `protobuf:"bytes,44,rep,name=relabeled,proto3" json:"relabeled,omitempty"`
 	IsPartlyChecked bool                   `protobuf:"varint,45,opt,name=is_partly_checked,json=isPartlyChecked,proto3" json:"is_partly_checked,omitempty"`
+	Intake          []string               `protobuf:"bytes,46,rep,name=intake,proto3" json:"intake,omitempty"`
+	IntakeOnlyCount uint32                 `protobuf:"varint,47,opt,name=intake_only_count,json=intakeOnlyCount,proto3" json:"intake_only_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1017,6 +1019,20 @@ func (x *Partition) GetIsPartlyChecked() bool {
 		return x.IsPartlyChecked
 	}
 	return false
+}
+
+func (x *Partition) GetIntake() []string {
+	if x != nil {
+		return x.Intake
+	}
+	return nil
+}
+
+func (x *Partition) GetIntakeOnlyCount() uint32 {
+	if x != nil {
+		return x.IntakeOnlyCount
+	}
+	return 0
 }
 
 // MapDelta holds the records that changed after base_version. With base_version 0 it is a whole map.
@@ -5336,7 +5352,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18( \x01(\x04R\tdiskBytes\x12%\n" +
 	"\x0eis_unannounced\x182 \x01(\bR\risUnannounced\x12\x12\n" +
-	"\x04site\x183 \x01(\tR\x04site\"\xb5\x04\n" +
+	"\x04site\x183 \x01(\tR\x04site\"\xf9\x04\n" +
 	"\tPartition\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -5362,7 +5378,9 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0eis_move_copied\x18* \x01(\bR\fisMoveCopied\x12\x1a\n" +
 	"\breplaced\x18+ \x03(\tR\breplaced\x12\x1c\n" +
 	"\trelabeled\x18, \x03(\tR\trelabeled\x12*\n" +
-	"\x11is_partly_checked\x18- \x01(\bR\x0fisPartlyChecked\"\xe4\x01\n" +
+	"\x11is_partly_checked\x18- \x01(\bR\x0fisPartlyChecked\x12\x16\n" +
+	"\x06intake\x18. \x03(\tR\x06intake\x12*\n" +
+	"\x11intake_only_count\x18/ \x01(\rR\x0fintakeOnlyCount\"\xe4\x01\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +

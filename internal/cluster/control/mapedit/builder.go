@@ -91,10 +91,14 @@ func (b *Builder) PlanAssignments() {
 }
 
 func (b *Builder) makePlacementInput() placement.Input {
-	return placement.Input{
+	input := placement.Input{
 		Nodes: b.ListPlacementNodes(clustermap.RoleStorage), Rejoined: b.rejoined, LostDisks: b.LostDisks, Imported: b.imported,
 		Version: b.Version, GCEpoch: b.GCEpoch, Space: b.Space, PartitionsPerCopyset: b.PartitionsPerCopyset,
 	}
+	if b.GetClusterVersion() >= clustermap.IntakeClusterVersion {
+		input.NodesPerIntakeSet = clustermap.NodesPerIntakeSet.Get(b.loadSettings())
+	}
+	return input
 }
 
 // ApplyUpdate applies the request of control.MethodUpdateMap. After an error b is unchanged.
@@ -207,6 +211,9 @@ func (b *Builder) updateSettings(values map[string]string) error {
 	}
 	if value, isSet := values[clustermap.PendingRestore.Key]; isSet && value == "" && b.GetPendingRestore() != "" {
 		b.suspectAllPartitions() // The repository may have lacked blocks, and the first map had no partition to suspect.
+	}
+	if _, isSet := values[clustermap.NodesPerIntakeSet.Key]; isSet {
+		b.ChangedRoles[clustermap.RoleStorage] = true
 	}
 	for key := range values {
 		delete(b.Settings, key)

@@ -97,7 +97,11 @@ func (v NodeVersions) DescribeVersion() api.ClusterVersionStatus {
 
 // AdvanceVersions applies PlanVersions.
 func (b *Builder) AdvanceVersions() {
+	previousVersion := b.GetClusterVersion()
 	b.TargetVersion, b.FinalizedVersion = NodeVersions{&b.Map, b.Reports}.PlanVersions()
+	if previousVersion < clustermap.IntakeClusterVersion && b.GetClusterVersion() >= clustermap.IntakeClusterVersion {
+		b.ChangedRoles[clustermap.RoleStorage] = true
+	}
 }
 
 // startFinalization has no effect if that of version has started.

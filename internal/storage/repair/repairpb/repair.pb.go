@@ -383,7 +383,9 @@ type AdoptRequest struct {
 	// The minimum GC epoch of the pins.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Packed block list.
-	Refs          []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	Refs []byte `protobuf:"bytes,4,opt,name=refs,proto3" json:"refs,omitempty"`
+	// Source is an intake node. The pins then have exactly epoch, and the disk scheduler does not limit the copies.
+	IsWriteBack   bool `protobuf:"varint,5,opt,name=is_write_back,json=isWriteBack,proto3" json:"is_write_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *AdoptRequest) GetRefs() []byte {
 		return x.Refs
 	}
 	return nil
+}
+
+func (x *AdoptRequest) GetIsWriteBack() bool {
+	if x != nil {
+		return x.IsWriteBack
+	}
+	return false
 }
 
 type AdoptResponse struct {
@@ -520,12 +529,13 @@ const file_internal_storage_repair_repairpb_repair_proto_rawDesc = "" +
 	"\x05class\x18\x02 \x01(\rR\x05class\"[\n" +
 	"\rFetchResponse\x12\x16\n" +
 	"\x06blocks\x18\x01 \x03(\fR\x06blocks\x122\n" +
-	"\x15has_unreadable_blocks\x18\x02 \x01(\bR\x13hasUnreadableBlocks\"\x80\x01\n" +
+	"\x15has_unreadable_blocks\x18\x02 \x01(\bR\x13hasUnreadableBlocks\"\xa4\x01\n" +
 	"\fAdoptRequest\x12.\n" +
 	"\x05scope\x18\x01 \x01(\v2\x18.tessera.repair.v1.ScopeR\x05scope\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04refs\x18\x04 \x01(\fR\x04refs\",\n" +
+	"\x04refs\x18\x04 \x01(\fR\x04refs\x12\"\n" +
+	"\ris_write_back\x18\x05 \x01(\bR\visWriteBack\",\n" +
 	"\rAdoptResponse\x12\x1b\n" +
 	"\tis_pinned\x18\x01 \x03(\bR\bisPinnedBCZAgithub.com/tessera-drive/tessera/internal/storage/repair/repairpbb\x06proto3"
 
