@@ -44,6 +44,7 @@ type Service struct {
 	writeBudgets        [workclass.Count]byteBudget
 	readBudget          byteBudget
 	writeMeter          *pacing.Meter
+	window              windowPolicy
 	trashReadCount      atomic.Uint64
 	// interactiveReadBudget is for pieces, so that large reads cannot exclude them.
 	interactiveReadBudget byteBudget
@@ -65,6 +66,7 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 		smallPool: runtime.NewPool(), bulkPool: runtime.NewPool(),
 		readBudget:    byteBudget{limit: maxPendingReadBytes},
 		writeMeter:    pacing.NewMeter(segment.BusyWriteRate),
+		window:        windowPolicy{cluster: guard.cluster, settings: runtime.Settings},
 		pendingWrites: map[block.Hash][]*incomingWrite{},
 	}
 	for class := range service.writeBudgets {
@@ -72,6 +74,7 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 	}
 	service.interactiveReadBudget.limit = maxPendingReadBytes
 	loop := eventloop.New(func() time.Duration { return service.writeMeter.GetInterval(busyPollInterval) })
+	loop.SetWindow(eventloop.Window{GetLength: service.GetCommitWindow, Lead: windowLead, Gather: store.GatherPuts})
 	runtime.Server.SetEventLoop(loop)
 	service.smallPool.SetEventLoop(loop)
 	runtime.Server.Handle(methodWrite, service.handleWrite)
@@ -85,6 +88,9 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 
 // CountTrashReads returns how many reads restored a block from the trash. Each may mean that GC trashed a referenced block.
 func (s *Service) CountTrashReads() uint64 { return s.trashReadCount.Load() }
+
+// GetCommitWindow returns CommitWindow while the node uses it, and otherwise 0.
+func (s *Service) GetCommitWindow() time.Duration { return s.window.getLength() }
 
 // runInBackground runs work that reads size bytes from the disk or waits for the control group.
 func (s *Service) runInBackground(request *rpc.Request, size int, work func()) {

@@ -52,6 +52,11 @@ func (s *Service) handleWrite(request *rpc.Request) {
 		request.Release()
 		return
 	}
+	// Connections between storage nodes are not deferred, because each hop of a chain would wait for a window.
+	if write.schedule.Class == workclass.Interactive && len(write.message.Chain) == 1 {
+		s.window.writeCount.Add(1)
+		request.DeferConnection()
+	}
 	write.blocks[0] = getWrittenBlock(&write.message)
 	write.blocks[0].IsReadExpected = write.message.IsBulk // Other devices download a large file as soon as it is committed.
 	if s.guard.isBehind(write.blocks[0].Hash, write.message.PartitionVersion, write.message.GcEpoch) {

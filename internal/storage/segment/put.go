@@ -41,6 +41,10 @@ func (s *Store) StartPut(blocks []Block, epoch uint64, schedule Schedule, finish
 	}
 }
 
+// GatherPuts calls startPuts, and then writes all that is queued as one batch, without waiting for the sync interval.
+// Calls must not overlap.
+func (s *Store) GatherPuts(startPuts func()) { s.writer.gatherRequests(startPuts) }
+
 // EstimateWriteBytes returns the bytes that the disk writes in duration, or in three batches if those take
 // longer. With fewer bytes in flight, a disk with a slow fsync would get ever smaller batches.
 func (s *Store) EstimateWriteBytes(duration time.Duration) int64 {

@@ -45,6 +45,8 @@ type writer struct {
 	queue       []*writeRequest
 	queuedBytes int64
 	isClosed    bool
+	// isGathering is set during gatherRequests. isDue is set while queue holds its requests afterwards.
+	isGathering, isDue bool
 
 	// These fields belong to the goroutine.
 	selector      throttle.WriteSelector[*writeRequest]
@@ -80,9 +82,22 @@ func (w *writer) enqueue(request *writeRequest) {
 	}
 	previousBytes := w.queuedBytes
 	w.queue, w.queuedBytes = append(w.queue, request), previousBytes+request.getDiskSize()
-	shouldWake := len(w.queue) == 1 || previousBytes < sufficientBatchSize && w.queuedBytes >= sufficientBatchSize
+	shouldWake := len(w.queue) == 1 && !w.isGathering || previousBytes < sufficientBatchSize && w.queuedBytes >= sufficientBatchSize
 	w.mutex.Unlock()
 	if shouldWake {
+		w.wake()
+	}
+}
+
+// gatherRequests keeps the first request of enqueueRequests from starting a batch of its own.
+func (w *writer) gatherRequests(enqueueRequests func()) {
+	w.mutex.Lock()
+	w.isGathering = true
+	w.mutex.Unlock()
+	enqueueRequests()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isGathering, w.isDue = false, len(w.queue) > 0; w.isDue {
 		w.wake()
 	}
 }
@@ -124,7 +139,7 @@ func (w *writer) run() {
 		w.mutex.Lock()
 		deferred = append(deferred, w.queue...)
 		clear(w.queue)
-		w.queue, w.queuedBytes, isClosed = w.queue[:0], 0, w.isClosed
+		w.queue, w.queuedBytes, w.isDue, isClosed = w.queue[:0], 0, false, w.isClosed
 		w.mutex.Unlock()
 		deferred = discardExpired(deferred, batchTime, previousDuration)
 		requests, deferred = w.selector.Select(requests[:0], deferred, func(request *writeRequest) throttle.QueuedWrite {
@@ -153,7 +168,7 @@ func discardExpired(requests []*writeRequest, now time.Time, stallDuration time.
 // waitForBatch returns after timeout, or as soon as the queue is worth an fsync.
 func (w *writer) waitForBatch(timeout time.Duration) {
 	w.mutex.Lock()
-	isReady := w.queuedBytes >= sufficientBatchSize || w.isClosed
+	isReady := w.queuedBytes >= sufficientBatchSize || w.isDue || w.isClosed
 	w.mutex.Unlock()
 	if !isReady && timeout > 0 {
 		select {

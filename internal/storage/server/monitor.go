@@ -82,6 +82,9 @@ func (m *monitor) attach(store *segment.Store, service *chain.Service) {
 	addGauge("tessera_storage_dead_bytes", "Space that compaction can reclaim.", func(stats segment.Stats) int64 { return stats.DeadBytes })
 	addGauge("tessera_storage_available_bytes", "Space left for new blocks.", func(stats segment.Stats) int64 { return stats.AvailableBytes })
 	m.registerIndexMetrics(store)
+	m.metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tessera_storage_commit_window_seconds", Help: "How long small writes currently wait to share an fsync.",
+	}, func() float64 { return service.GetCommitWindow().Seconds() })
 	m.metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tessera_storage_trash_reads_total", Help: "Reads that restored a block from the trash.",
 	}, func() float64 { return float64(service.CountTrashReads()) })

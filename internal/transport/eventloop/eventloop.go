@@ -10,6 +10,8 @@
 // A reader that has a long backlog, or for which the loop has no time, continues on a goroutine of
 // its own until its socket is empty. A loop therefore does not limit a process to one core.
 //
+// Polling delays every message. A Window delays only the sockets whose readers allow it.
+//
 // Only Linux has an implementation.
 package eventloop
 
@@ -31,6 +33,8 @@ type Socket interface {
 	// TrySchedule runs task, which must not block, after the readers of the loop's current or next
 	// round. It reports false and does nothing if the loop would have to be woken.
 	TrySchedule(task func()) bool
+	// SetDeferrable tells whether the next bytes may wait for the end of the loop's Window. Only the reader may call it.
+	SetDeferrable(isDeferrable bool)
 	// WriteBuffers writes buffers to an attached socket without blocking. It copies what the kernel
 	// does not accept to a backlog, which the caller bounds and empties with DrainBacklog.
 	WriteBuffers(buffers [][]byte) error
@@ -38,6 +42,18 @@ type Socket interface {
 	HasBacklog() bool
 	// DrainBacklog blocks until the kernel has accepted all written bytes or the socket has failed.
 	DrainBacklog() error
+}
+
+// Window makes a loop read its deferrable sockets together, at the multiples of a length in Unix time.
+// Their senders then wake no thread, and loops on all machines read at the same instants if their clocks agree.
+type Window struct {
+	// GetLength returns the current length, or 0 if no socket is to be deferred.
+	GetLength func() time.Duration
+	// Lead is how long before each multiple the window ends.
+	Lead time.Duration
+	// Gather is called at the end of each window in which a deferred socket received data. It must
+	// call readSockets, and must not block.
+	Gather func(readSockets func())
 }
 
 const (

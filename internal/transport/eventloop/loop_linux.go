@@ -13,6 +13,7 @@ const maxRoundDuration = 2 * time.Millisecond
 // Loop serves sockets. It holds a goroutine and descriptors only while it has a socket, so it needs no closing.
 type Loop struct {
 	getPollInterval func() time.Duration
+	window          Window
 
 	mutex sync.Mutex
 	// poller is nil while sockets is empty.
@@ -27,6 +28,9 @@ type Loop struct {
 func New(getPollInterval func() time.Duration) *Loop {
 	return &Loop{getPollInterval: getPollInterval, sockets: map[int32]*epollSocket{}}
 }
+
+// SetWindow must be called before the first NewSocket.
+func (l *Loop) SetWindow(window Window) { l.window = window }
 
 func (s *epollSocket) TrySchedule(task func()) bool {
 	s.loop.mutex.Lock()
@@ -77,25 +81,40 @@ func (l *Loop) removeSocket(socket *epollSocket) (wasLast bool) {
 
 func (l *Loop) run(source *poller) {
 	policy := pollPolicy{getInterval: l.getPollInterval, windowStart: time.Now()}
+	deferred := deferredSockets{window: l.window}
 	var ready []*epollSocket
 	var tasks []func()
-	for {
-		events := source.waitForEvents()
-		startTime := time.Now()
-		l.mutex.Lock()
-		l.acceptsTasks = true
-		for _, event := range events {
-			ready = append(ready, l.sockets[event.Fd])
-		}
-		l.mutex.Unlock()
+	var startTime time.Time
+	var isEmpty bool
+	readSockets := func() {
 		for _, socket := range ready {
-			if isFinished := socket.handleEvent(time.Since(startTime) > maxRoundDuration); isFinished && l.removeSocket(socket) {
-				return
+			if isFinished := socket.handleEvent(time.Since(startTime) > maxRoundDuration, &deferred); isFinished && l.removeSocket(socket) {
+				isEmpty = true
 			}
 		}
 		clear(ready)
 		ready = ready[:0]
-		source.setInterval(policy.recordEvents(len(events), startTime))
+	}
+	for {
+		events := source.waitForEvents(deferred.endTime)
+		startTime = time.Now()
+		l.mutex.Lock()
+		l.acceptsTasks = true
+		for _, event := range events {
+			if int(event.Fd) != source.timerDescriptor {
+				ready = append(ready, l.sockets[event.Fd])
+			}
+		}
+		l.mutex.Unlock()
+		eventCount := len(ready)
+		readSockets()
+		if ready = deferred.advanceWindow(ready, startTime); len(ready) > 0 {
+			l.window.Gather(readSockets)
+		}
+		if isEmpty {
+			return
+		}
+		source.setInterval(policy.recordEvents(eventCount, startTime))
 
 		l.mutex.Lock()
 		tasks, l.tasks, l.acceptsTasks = l.tasks, tasks[:0], source.interval > 0

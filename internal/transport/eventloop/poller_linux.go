@@ -46,6 +46,8 @@ type poller struct {
 	// epollFile is open only while interval is 0. Otherwise the runtime would wake for each event.
 	epollFile, timerFile pollableFile
 	interval             time.Duration
+	// pollTime is the next poll while interval is positive. timerTime is the timer's expiration, or zero if it is disarmed.
+	pollTime, timerTime time.Time
 
 	events     [maxEventsPerRound]unix.EpollEvent
 	eventCount int
@@ -55,7 +57,7 @@ type poller struct {
 
 func newPoller() (_ *poller, err error) {
 	p := &poller{}
-	p.epollCallback, p.timerCallback = p.collectEvents, consumeExpirations
+	p.epollCallback, p.timerCallback = p.collectEvents, func(uintptr) bool { return !time.Now().Before(p.timerTime) }
 	if p.epollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
@@ -63,7 +65,7 @@ func newPoller() (_ *poller, err error) {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(p.epollDescriptor))
 	}
 	p.timerFile = newPollableFile(p.timerDescriptor)
-	if err = unix.SetNonblock(p.epollDescriptor, true); err == nil {
+	if err = errors.Join(unix.SetNonblock(p.epollDescriptor, true), p.changeInterest(unix.EPOLL_CTL_ADD, p.timerDescriptor, unix.EPOLLIN)); err == nil {
 		p.epollFile, err = openPollableFile(p.epollDescriptor)
 	}
 	if err != nil {
@@ -95,22 +97,41 @@ func (p *poller) setInterval(interval time.Duration) {
 	} else {
 		return
 	}
-	period := unix.NsecToTimespec(interval.Nanoseconds())
-	_ = unix.TimerfdSettime(p.timerDescriptor, 0, &unix.ItimerSpec{Interval: period, Value: period}, nil) // Fails only for a negative period.
-	p.interval = interval
+	p.interval, p.pollTime = interval, time.Now().Add(interval)
 }
 
-// waitForEvents waits for the next interval, or for an event if there is no interval. The result is valid until the next call.
-func (p *poller) waitForEvents() []unix.EpollEvent {
+// setTimer makes the timer readable from expiration on, or never if that is zero.
+func (p *poller) setTimer(expiration time.Time) {
+	if expiration.Equal(p.timerTime) {
+		return
+	}
+	var timeout unix.ItimerSpec
+	if p.timerTime = expiration; !expiration.IsZero() {
+		timeout.Value = unix.NsecToTimespec(max(time.Until(expiration).Nanoseconds(), 1))
+	}
+	// The call fails only for a negative timeout.
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timerDescriptor), 0, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+}
+
+// waitForEvents waits for the next interval, or for an event if there is no interval, but not beyond a non-zero deadline.
+// The result may include timerDescriptor, and is valid until the next call.
+func (p *poller) waitForEvents(deadline time.Time) []unix.EpollEvent {
+	if p.interval > 0 && (deadline.IsZero() || p.pollTime.Before(deadline)) {
+		deadline = p.pollTime
+	}
+	p.setTimer(deadline)
 	// Read fails only for a closed file, and only the caller's goroutine closes these.
 	if p.interval == 0 {
 		_ = p.epollFile.Read(p.epollCallback)
-	} else {
-		if p.eventCount < maxEventsPerRound {
-			_ = p.timerFile.Read(p.timerCallback)
-		}
-		p.collectEvents(uintptr(p.epollDescriptor))
+		return p.events[:p.eventCount]
 	}
+	if p.eventCount < maxEventsPerRound {
+		_ = p.timerFile.Read(p.timerCallback)
+	}
+	if delay := time.Since(p.pollTime); delay >= 0 {
+		p.pollTime = p.pollTime.Add(delay.Truncate(p.interval) + p.interval)
+	}
+	p.collectEvents(uintptr(p.epollDescriptor))
 	return p.events[:p.eventCount]
 }
 
@@ -120,10 +141,4 @@ func (p *poller) collectEvents(descriptor uintptr) (hasEvents bool) {
 		p.eventCount = int(count)
 	}
 	return p.eventCount > 0 || errno == unix.EINTR
-}
-
-func consumeExpirations(timerDescriptor uintptr) (hasExpired bool) {
-	var count uint64
-	_, _, errno := unix.RawSyscall(unix.SYS_READ, timerDescriptor, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
-	return errno != unix.EAGAIN
 }

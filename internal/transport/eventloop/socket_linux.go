@@ -35,13 +35,16 @@ type epollSocket struct {
 	isRegistered bool
 	// isOffloaded is set while the reader belongs to a goroutine other than the loop's.
 	isOffloaded atomic.Bool
+	// isDeferred belongs to the loop's goroutine. It is set while deferredSockets has the socket.
+	isDeferred bool
 
 	// These fields belong to the reader and to the goroutine that resumes it.
 	resumeReader  func() (suspension, bool)
 	yield         func(suspension) bool
 	receivedBytes int
 	// isDrained is set after a short read, which saves the system call that would report EAGAIN.
-	isDrained bool
+	isDrained    bool
+	isDeferrable bool
 
 	// mutex guards changes of isAttached and descriptor, and the write side. It is never held while blocking.
 	mutex      sync.Mutex
@@ -115,17 +118,21 @@ func (s *epollSocket) Close() error {
 	}
 }
 
+func (s *epollSocket) SetDeferrable(isDeferrable bool) { s.isDeferrable = isDeferrable }
+
 // handleEvent runs on the loop, and reports whether the reader has returned.
-func (s *epollSocket) handleEvent(shouldOffload bool) (isFinished bool) {
+func (s *epollSocket) handleEvent(shouldOffload bool, deferred *deferredSockets) (isFinished bool) {
 	if s.isOffloaded.Load() {
 		return false
 	}
 	if !shouldOffload || s.isClosed.Load() {
 		s.receivedBytes = 0
 		if reason, isRunning := s.resumeReader(); !isRunning || reason == socketEmpty {
+			deferred.updateSocket(s, isRunning && s.isDeferrable)
 			return !isRunning
 		}
 	}
+	deferred.updateSocket(s, false)
 	// Modifying a registered descriptor cannot fail. A hang-up cannot be masked, but EPOLLONESHOT reports it only once.
 	s.isOffloaded.Store(true)
 	_ = s.poller.changeInterest(unix.EPOLL_CTL_MOD, s.descriptor, unix.EPOLLONESHOT)

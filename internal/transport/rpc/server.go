@@ -143,5 +143,9 @@ func (r *Request) Release() {
 	}
 }
 
+// DeferConnection lets the later requests on this connection wait for the window of the server's event
+// loop. Only the handler may call it, before it returns.
+func (r *Request) DeferConnection() { r.connection.isDeferrable = true }
+
 // PeerAddress returns the advertised address of the sender.
 func (r *Request) PeerAddress() string { return r.connection.peerAddress }

@@ -38,6 +38,8 @@ type serverConnection struct {
 	// uncheckedBytes and pongTime belong to the reader. See noteProgress.
 	uncheckedBytes int
 	pongTime       time.Time
+	// isDeferrable belongs to the reader. See Request.DeferConnection.
+	isDeferrable bool
 
 	mutex sync.Mutex
 	calls map[uint64]*serverCall
@@ -123,11 +125,15 @@ func (c *serverConnection) sendRefusal(established *transport, refusal error) er
 
 func (c *serverConnection) readFrames(reader *bufio.Reader) error {
 	var scratch [headerSize]byte
+	connection := c.queue.transport.Load()
 	for {
+		connection.setDeferrable(c.isDeferrable)
 		frame, size, err := readHeader(reader, &scratch)
 		if err != nil {
 			return err
 		}
+		// A frame that exceeds the socket's buffer would otherwise take one window for each refill.
+		connection.setDeferrable(false)
 		if frame.kind == kindRequest {
 			err = c.dispatchRequest(reader, frame, size)
 		} else if _, err = reader.Discard(size); err == nil {

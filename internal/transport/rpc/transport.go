@@ -60,6 +60,13 @@ func (t *transport) serve(queue *sendQueue, startWriter func(), readFrames func(
 	return t.loopSocket.Serve(func() error { return readFrames(reader) })
 }
 
+// setDeferrable is eventloop.Socket.SetDeferrable. It does nothing without an event loop.
+func (t *transport) setDeferrable(isDeferrable bool) {
+	if t.loopSocket != nil {
+		t.loopSocket.SetDeferrable(isDeferrable)
+	}
+}
+
 // writeChunks writes and recycles chunks. On an event loop it does not block, and may leave a backlog in loopSocket.
 func (t *transport) writeChunks(chunks *chunkList) error {
 	defer chunks.recycle()
