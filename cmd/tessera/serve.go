@@ -47,9 +47,6 @@ func newServeCommand(role node.Role, defaultPort int, runRole func(context.Conte
 			if err := errors.Join(applyEnvironment(command.Flags()), applyConfigFile(command.Flags(), &configFile)); err != nil {
 				return exitError{err, exitUsage}
 			}
-			if role == node.RoleStorage && os.Getenv(nodesPerProcessVariable) != "" {
-				return serveMachine(command.Context(), config, newLogger(logLevel))
-			}
 			return node.Run(command.Context(), config, newLogger(logLevel), runRole)
 		},
 	}

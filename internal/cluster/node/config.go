@@ -39,7 +39,7 @@ type Config struct {
 	HTTPKeyFile         string
 
 	// ReportUnusable, if set, tells the control group why the node cannot start, until ctx ends.
-	ReportUnusable func(ctx context.Context, runtime *Runtime, reason string) `json:"-"`
+	ReportUnusable func(ctx context.Context, runtime *Runtime, reason string)
 }
 
 var identifierPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
