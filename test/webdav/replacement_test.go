@@ -131,13 +131,28 @@ func testUnseenDirectories(t *testing.T, f fixture) {
 		"overwrite": func(string) {},
 		"delete":    func(d string) { f.ben.requireStatus(403, "DELETE", d+"deck", "") },
 		"empty":     func(d string) { f.ben.requireStatus(403, "DELETE", d+"deck/slide", "") },
+		"empty-delete": func(d string) {
+			f.ben.requireStatus(403, "DELETE", d+"deck/slide", "")
+			f.ben.requireStatus(403, "DELETE", d+"deck", "")
+		},
+		"empty-file": func(d string) {
+			f.ben.requireStatus(403, "DELETE", d+"deck/slide", "")
+			f.ben.requireStatus(403, "DELETE", d+"deck", "")
+			f.ben.requireStatus(405, "PUT", d+"deck", "own")
+		},
+		"move": func(d string) { f.ben.requireTransfer(201, "MOVE", d+"deck", d+"bak") },
+		"move-out-delete": func(d string) {
+			f.ben.requireTransfer(201, "MOVE", d+"deck/slide", d+"backup")
+			f.ben.requireStatus(204, "DELETE", d+"deck", "")
+			f.ben.requireStatus(403, "DELETE", d+"backup", "")
+		},
 		"move-back": func(d string) {
 			f.ben.requireTransfer(201, "MOVE", d+"deck", d+"bak")
 			f.ben.requireStatus(403, "DELETE", d+"bak", "")
 			f.ben.requireTransfer(201, "MOVE", d+"bak", d+"deck")
 		},
 	} {
-		d := name + "/"
+		d, conflictCount := name+"/", f.countConflicts(t)
 		for _, directory := range []string{d, d + "deck", d + "tmp"} {
 			f.ben.requireStatus(201, "MKCOL", directory, "")
 		}
@@ -145,9 +160,18 @@ func testUnseenDirectories(t *testing.T, f fixture) {
 		f.ben.createFile(d+"tmp/slide", "new")
 		removeOriginal(d)
 		f.ben.requireTransfer(201, "MOVE", d+"tmp", d+"deck")
-		assert.Equal(t, contentByPath{"deck/slide": "old", "deck!/slide": "new"}, f.ana.readFiles(d), name)
+		expected, isMoved := map[string]contentByPath{
+			"move": {"bak/slide": "old", "deck/slide": "new"}, "move-out-delete": {"backup": "old", "deck/slide": "new"},
+		}[name] // An acknowledged move is never undone.
+		if !isMoved {
+			expected = contentByPath{"deck/slide": "old", "deck!/slide": "new"}
+		}
+		assert.Equal(t, expected, f.ana.readFiles(d), name)
+		if name != "move-out-delete" { // Its directory is another one, and the colleague's file is where Ben has put it.
+			assert.Equal(t, conflictCount+1, f.countConflicts(t), name)
+		}
 	}
-	assert.Equal(t, 4, f.countConflicts(t))
+	assert.Equal(t, 7, f.countConflicts(t))
 
 	// A second conflict copy does not replace the first.
 	f.ben.requireStatus(201, "MKCOL", "tmp", "")

@@ -108,7 +108,7 @@ func (r *Request) checkConditions(ctx context.Context, target *resource, others 
 		return candidate.File != nil && (slices.Contains(tags, "*") || slices.Contains(tags, r.formatETag(candidate.File)))
 	}
 	ifMatch := r.listHeaderTags("If-Match")
-	if len(r.HTTP.Header.Values("If-Match")) > 0 && !slices.ContainsFunc(known, func(candidate *resource) bool { return isListed(ifMatch, candidate) }) {
+	if len(r.HTTP.Header.Values("If-Match")) > 0 && !r.ignoresIfMatch(target) && !slices.ContainsFunc(known, func(candidate *resource) bool { return isListed(ifMatch, candidate) }) {
 		return api.NewProblem(api.CodeConflict, "If-Match does not name the current revision of %q", target.path)
 	}
 	if isListed(r.listHeaderTags("If-None-Match"), target) {

@@ -2,7 +2,6 @@ package webdav
 
 import (
 	"context"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -31,32 +30,6 @@ func (r *Request) checkPackage(ctx context.Context, target *resource) error {
 		return err
 	}
 	return api.NewProblem(api.CodeInvalidState, "the package %q has files from another device, and is valid only as a whole; save this version under another name", rootPath)
-}
-
-// planPackageConflict returns the operation that makes the unseen package which the device has moved away from selected a conflict copy
-// of source, the device's own version. Editors save in that way, and only a file can have a supersession mark. The package keeps its path.
-func (r *Request) planPackageConflict(ctx context.Context, source *resource, selected destination) ([]api.Operation, error) {
-	moved := selected.Moved
-	if moved == nil || moved.Kind != api.KindDirectory || moved.ConflictOf != 0 || selected.conflictOf != 0 || !source.isDirectory() ||
-		!names.IsPackage(path.Base(selected.path)) || isInTrash(moved.Path) || isWithin(source.path, moved.Path) {
-		return nil, nil
-	}
-	if unseen, err := r.findUnseenFile(ctx, source, nil); err != nil || unseen != nil {
-		return nil, err
-	}
-	backup, err := r.describePath(ctx, moved.Path, true)
-	if err != nil {
-		return nil, err
-	}
-	if backup.File == nil || backup.File.FileID != moved.FileID {
-		return nil, staleError{fmt.Errorf("the package is no longer at %q", moved.Path)}
-	}
-	if unseen, err := r.findUnseenFile(ctx, backup, nil); err != nil || unseen == nil {
-		return nil, err
-	}
-	move := newMoveOperation(backup, backup.ParentID, path.Base(backup.path))
-	move.ConflictOf = source.File.FileID
-	return []api.Operation{move}, nil
 }
 
 // isDatabaseLog reports whether the sibling of database that is called logName is its log.

@@ -95,6 +95,7 @@ func (u *upload) storeBody(ctx context.Context, attributes api.Attributes) error
 	if err := u.describeTarget(ctx); err != nil {
 		return err
 	}
+	defer u.startAdvanceRecords(ctx, u.target)()
 	caller := u.Caller
 	caller.CommitContent = func(content api.Operation, commit files.CommitFunc) (result api.CommitResult, err error) {
 		content = api.Operation{Op: api.OpPut, Blocks: content.Blocks, Pages: content.Pages, Attributes: attributes}

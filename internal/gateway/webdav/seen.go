@@ -3,6 +3,7 @@ package webdav
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -17,11 +18,20 @@ import (
 // any application, which may have read an earlier revision. Its tags are therefore only preconditions.
 const fileSystemAgent = "davfs2/"
 
+func (r *Request) isFromFileSystem() bool {
+	return strings.HasPrefix(r.HTTP.UserAgent(), fileSystemAgent)
+}
+
+// ignoresIfMatch is true for a save of davfs2 that goes to a conflict copy. Its tag may be that copy's, or outdated. davfs2
+// uploads after the application has closed the file, so a refusal would leave the save in lost+found without an error.
+func (r *Request) ignoresIfMatch(target *resource) bool {
+	return r.HTTP.Method == http.MethodPut && r.isFromFileSystem() && target.File != nil && !target.IsSeen
+}
+
 // hasCurrentETag reports whether the request names the current revision of target, and so has seen it.
 func (r *Request) hasCurrentETag(target *resource) bool {
 	etag := r.formatETag(target.File)
-	return etag != "" && !strings.HasPrefix(r.HTTP.UserAgent(), fileSystemAgent) &&
-		(slices.Contains(r.listHeaderTags("If-Match"), etag) || r.isSubmitted(condition{etag: etag}))
+	return etag != "" && !r.isFromFileSystem() && (slices.Contains(r.listHeaderTags("If-Match"), etag) || r.isSubmitted(condition{etag: etag}))
 }
 
 // hasSeen is false for a large directory, which only findUnseenFile examines.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -22,7 +23,7 @@ func (r *Request) createCollection(ctx context.Context) error {
 		return newStatusProblem(http.StatusUnsupportedMediaType, "MKCOL accepts no request body")
 	}
 	return retryStale(func() error {
-		target, err := r.describeCreatable(ctx, r.path, false)
+		target, err := r.describeCreatable(ctx, r.path, names.IsPackage(path.Base(r.path))) // Only a package can displace a directory.
 		if err != nil {
 			return err
 		}
@@ -32,7 +33,7 @@ func (r *Request) createCollection(ctx context.Context) error {
 		if err := cmp.Or(r.checkConditions(ctx, target), r.checkLeases(target, true), r.checkPackage(ctx, target)); err != nil {
 			return err
 		}
-		if _, err := r.commitOperations(ctx, destination{resource: target}.addressOperation(api.Operation{Op: api.OpMkdir})); err != nil {
+		if _, err := r.createDirectory(ctx, nil, destination{resource: target}); err != nil {
 			return err
 		}
 		return r.writeStatus(http.StatusCreated)
@@ -174,11 +175,11 @@ func (t *transfer) moveEntry(ctx context.Context, source *resource, selected des
 	if err != nil {
 		return err
 	}
-	packageConflict, err := t.planPackageConflict(ctx, source, selected)
+	directoryConflict, err := t.planDirectoryConflict(ctx, source, selected)
 	if err != nil {
 		return err
 	}
-	if _, err := t.commitOperations(ctx, slices.Concat(selected.clearOccupant(), []api.Operation{move}, logMoves, packageConflict)...); err != nil {
+	if _, err := t.commitOperations(ctx, slices.Concat(selected.clearOccupant(), []api.Operation{move}, logMoves, directoryConflict)...); err != nil {
 		return err
 	}
 	// A WebDAV lock does not move with its file. One that stays after a failure expires.
@@ -190,20 +191,28 @@ func (t *transfer) moveEntry(ctx context.Context, source *resource, selected des
 	return nil
 }
 
-func (t *transfer) copyEntry(ctx context.Context, source *resource, selected destination) error {
+// copyFile returns the ID of the copy.
+func (t *transfer) copyFile(ctx context.Context, source *resource, selected destination) (api.FileID, error) {
 	var operations []api.Operation
-	if source.isDirectory() || selected.isDirectory() {
+	if selected.isDirectory() {
 		operations = selected.clearOccupant()
 	}
-	operation := newCopyOperation(source.File)
-	if source.isDirectory() {
-		operation = api.Operation{Op: api.OpMkdir}
+	result, err := t.commitOperations(ctx, append(operations, selected.addressOperation(newCopyOperation(source.File)))...)
+	if err != nil {
+		return 0, err
 	}
-	result, err := t.commitOperations(ctx, append(operations, selected.addressOperation(operation))...)
+	return result.Files[len(operations)].FileID, nil
+}
+
+func (t *transfer) copyEntry(ctx context.Context, source *resource, selected destination) error {
+	createCopy := t.copyFile
+	if source.isDirectory() {
+		createCopy = t.createDirectory
+	}
+	copyID, err := createCopy(ctx, source, selected)
 	if err != nil {
 		return err
 	}
-	copyID := result.Files[len(operations)].FileID
 	if len(source.State.Properties) > 0 {
 		err = t.updateState(ctx, copyID, &shard.WebDAVCommand{Properties: source.State.Properties})
 	}
