@@ -4,10 +4,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/bytesize"
 	"github.com/tessera-drive/tessera/internal/device/bandwidth"
 	"github.com/tessera-drive/tessera/internal/device/service"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
@@ -25,8 +25,8 @@ func (f *bandwidthFlags) addFlags(set *pflag.FlagSet) {
 }
 
 func (f *bandwidthFlags) parseRates() (uploadBytesPerSecond, downloadBytesPerSecond int64, err error) {
-	uploadRate, uploadErr := humanize.ParseBytes(f.uploadLimit)
-	downloadRate, downloadErr := humanize.ParseBytes(f.downloadLimit)
+	uploadRate, uploadErr := bytesize.Parse(f.uploadLimit)
+	downloadRate, downloadErr := bytesize.Parse(f.downloadLimit)
 	if uploadErr != nil || downloadErr != nil || int64(uploadRate|downloadRate) < 0 {
 		return 0, 0, newUsageError("--upload-limit is %q and --download-limit is %q, expected sizes such as 5MB", f.uploadLimit, f.downloadLimit)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
 )
 
 func init() {
@@ -37,6 +38,9 @@ func updateSettings(command *cobra.Command, sdk *client.Client, assignments []st
 			return newUsageError("argument %q does not have the form KEY=VALUE", assignment)
 		}
 		values[key] = value
+	}
+	if err := settings.CheckTypedSizes(values); err != nil {
+		return err
 	}
 	list, err := sdk.UpdateSettings(command.Context(), values)
 	if err != nil {

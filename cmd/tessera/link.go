@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/bytesize"
 )
 
 // linkLifetime is the --expires flag.
@@ -42,7 +43,7 @@ func init() {
 	flags.StringVar(&linkOptions.Label, "label", "", "`text` that members and the link's holder see")
 	flags.StringVar(&linkPasswordFile, "password-file", "", "`file` with the link's password, or - for standard input")
 	flags.Func("max-size", "total `size` of the files that an upload link accepts (default 100GB)", func(text string) error {
-		size, err := humanize.ParseBytes(text)
+		size, err := bytesize.Parse(text)
 		if linkOptions.UploadLimitBytes = int64(size); err != nil || size == 0 || size > api.MaxUploadLimitBytes {
 			return errors.New("expected a size from 1B to 1PiB, such as 500MB or 2TB")
 		}

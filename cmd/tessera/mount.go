@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/tessera-drive/tessera/internal/base/bytesize"
 	"github.com/tessera-drive/tessera/internal/device/drive"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
@@ -45,7 +46,7 @@ func init() {
 }
 
 func (f *mountFlags) parseConfig(mountpoint string) (drive.Config, error) {
-	cacheSize, err := humanize.ParseBytes(f.cacheSize)
+	cacheSize, err := bytesize.Parse(f.cacheSize)
 	if err != nil || cacheSize < drive.MinCacheSize || cacheSize > math.MaxInt64 {
 		return drive.Config{}, newUsageError("--cache-size is %q, expected a size of at least %s, such as 50GB", f.cacheSize, humanize.IBytes(drive.MinCacheSize))
 	} else if mountpoint == "" {

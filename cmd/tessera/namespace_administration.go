@@ -8,11 +8,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/bytesize"
 )
 
 func newNamespaceListCommand() *cobra.Command {
@@ -131,7 +131,7 @@ func setQuota(command *cobra.Command, target remote, arguments []string) error {
 	var quotaBytes uint64
 	if text := arguments[1]; text != "none" {
 		var err error
-		if quotaBytes, err = humanize.ParseBytes(text); err != nil || quotaBytes == 0 || quotaBytes > math.MaxInt64 {
+		if quotaBytes, err = bytesize.Parse(text); err != nil || quotaBytes == 0 || quotaBytes > math.MaxInt64 {
 			return newUsageError(`SIZE is %q, expected a size above 0 such as 500GB, or "none"`, text)
 		}
 	}

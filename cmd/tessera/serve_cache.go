@@ -9,10 +9,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/bytesize"
 	"github.com/tessera-drive/tessera/internal/officecache"
 )
 
@@ -74,7 +74,7 @@ func (f *cacheFlags) completeConfig() error {
 	if len(f.gateways) == 0 || f.config.DataDirectory == "" || f.size == "" {
 		return errors.New("--url, --data-directory and --size are required")
 	}
-	size, err := humanize.ParseBytes(f.size)
+	size, err := bytesize.Parse(f.size)
 	if err != nil || size < minCacheSize || size > math.MaxInt64 {
 		return fmt.Errorf("--size is %q, expected a size of at least 1MiB, such as 500GB", f.size)
 	}

@@ -21,8 +21,9 @@ type Definition struct {
 	Default     string
 	Description string
 
-	index int
-	parse func(text string) (any, error)
+	index  int
+	isSize bool
+	parse  func(text string) (any, error)
 }
 
 // definitions is written only during package initialization.
@@ -80,9 +81,14 @@ func Int(key string, defaultValue int, description string) *Setting[int] {
 
 // Bytes declares a size, written as a number with an optional unit such as KiB or MB.
 func Bytes(key string, defaultValue int64, description string) *Setting[int64] {
-	return Declare(key, defaultValue, description, rejectNegative(parseBytes))
+	setting := Declare(key, defaultValue, description, rejectNegative(parseBytes))
+	definition := definitions[key]
+	definition.isSize = true
+	definitions[key] = definition
+	return setting
 }
 
+// parseBytes ignores commas, so that a stored value keeps its meaning. CheckTypedSizes refuses them in a new one.
 func parseBytes(text string) (int64, error) {
 	size, err := humanize.ParseBytes(text)
 	return int64(size), err

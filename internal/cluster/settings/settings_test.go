@@ -26,3 +26,14 @@ func TestInvalidAssignmentsAreRefused(t *testing.T) {
 		require.Error(t, err, assignment)
 	}
 }
+
+var testSize = Bytes("test.typed_size", 1, "A size for a test.")
+
+// It is the regression test of X323.
+func TestCommaIsRefusedOnlyInATypedSize(t *testing.T) {
+	_, err := ParseAssignments([]string{testSize.Key + "=1,5GB"})
+	require.ErrorContains(t, err, "without a comma")
+	store := new(Store)
+	require.NoError(t, store.Replace(map[string]string{testSize.Key: "1,000"}))
+	require.EqualValues(t, 1000, testSize.Get(store))
+}

@@ -1,12 +1,15 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
+
+	"github.com/tessera-drive/tessera/internal/base/bytesize"
 )
 
 // Store holds a node's current values. The zero value and nil hold the defaults.
@@ -58,5 +61,15 @@ func ParseAssignments(assignments []string) (map[string]string, error) {
 		}
 		textByKey[strings.TrimSpace(key)] = strings.TrimSpace(text)
 	}
-	return textByKey, Validate(textByKey)
+	return textByKey, cmp.Or(Validate(textByKey), CheckTypedSizes(textByKey))
+}
+
+// CheckTypedSizes returns an error if the value of a size is not empty, and bytesize.Parse refuses it.
+func CheckTypedSizes(textByKey map[string]string) error {
+	for _, key := range slices.Sorted(maps.Keys(textByKey)) {
+		if _, err := bytesize.Parse(textByKey[key]); err != nil && definitions[key].isSize && textByKey[key] != "" {
+			return fmt.Errorf("setting %s has invalid value %q: %w", key, textByKey[key], err)
+		}
+	}
+	return nil
 }
