@@ -2,6 +2,7 @@ package names
 
 import (
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -39,14 +40,25 @@ func findRepositoryPath(entryPath string) string {
 }
 
 // gitSubdirectories has the directories that git and its common extensions keep in a repository; see gitrepository-layout(5).
-var gitSubdirectories = []string{
-	"branches", "common", "hooks", "info", "lfs", "logs", "modules", "objects", "rebase-apply", "rebase-merge", "refs", "reftable", "remotes", "rr-cache", "sequencer", "worktrees",
-}
+var gitSubdirectories = []string{"hooks", "info", "lfs", "logs", "modules", "objects", "rebase-apply", "rebase-merge", "refs", "reftable", "rr-cache", "sequencer", "worktrees"}
 
-// isInWorktree reports whether innerPath is in a working tree that a user has put into the bare repository NAME.git.
+// gitFilePattern matches the names of the files that git keeps beside those directories, or locks in one, and of their locks.
+var gitFilePattern = regexp.MustCompile(`^(HEAD|[A-Z]+(_[A-Z]+)*_(HEAD|MSG|EDITMSG|MERGE|MODE|RR|REF)|BISECT_[A-Z_]+|config(\.worktree)?|description|git-daemon-export-ok|gc\.(pid|log)|` +
+	`index|(next-)?index[-.].*[0-9]|sharedindex\.[0-9a-f]+|packed-refs(\.new)?|shallow|stash|maintenance|schedule|sparse-checkout|todo|git-rebase-todo|head)(\.lock)?$`)
+
+// gitLockDirectoryPattern matches the paths beneath a repository at which a lock can have any name.
+var gitLockDirectoryPattern = regexp.MustCompile(`(^|/)(refs/[^/]+|reftable|objects/(info|pack))/`)
+
+// isInWorktree reports whether innerPath is in a working tree: NAME.git may be one, or a bare repository into which a user has put one.
 func isInWorktree(repositoryName, innerPath string) bool {
 	topName, _, isNested := strings.Cut(innerPath, "/")
-	return isNested && !strings.HasPrefix(strings.ToLower(repositoryName), ".git") && !slices.Contains(gitSubdirectories, topName)
+	switch {
+	case strings.HasPrefix(strings.ToLower(repositoryName), ".git"):
+		return false
+	case !slices.Contains(gitSubdirectories, topName):
+		return isNested || !gitFilePattern.MatchString(topName)
+	}
+	return strings.HasSuffix(innerPath, ".lock") && !gitFilePattern.MatchString(path.Base(innerPath)) && !gitLockDirectoryPattern.MatchString(innerPath)
 }
 
 // IsRepositoryLock reports whether entryPath exists only while a git command runs on this device.

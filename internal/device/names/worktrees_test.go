@@ -22,6 +22,20 @@ func TestWorkingFilesBeneathABareRepositoryAreNotGitFiles(t *testing.T) {
 	assert.False(t, IsRepositoryInternal("site.git/main/src/objects/model.js"))
 }
 
+// It is the regression test of X585.
+func TestOnlyGitsOwnLocksAreOmittedBeneathAGitName(t *testing.T) {
+	for _, innerPath := range []string{"yarn.lock", "Cargo.lock", "common/yarn.lock", "modules/api/yarn.lock", "hooks/Gemfile.lock", "refs/yarn.lock", "app.js", "README", "index.js"} {
+		assert.False(t, IsRepositoryLock("site.git/"+innerPath) || IsRewrittenByGit("site.git/"+innerPath), innerPath)
+	}
+	for _, innerPath := range []string{
+		"HEAD.lock", "ORIG_HEAD.lock", "CHERRY_PICK_HEAD.lock", "config.lock", "packed-refs.lock", "shallow.lock", "gc.pid", "gc.log.lock", "next-index-412.lock",
+		"refs/stash.lock", "refs/tags/v1.lock", "logs/HEAD.lock", "logs/refs/heads/main.lock", "objects/maintenance.lock", "objects/info/commit-graph.lock",
+		"objects/pack/multi-pack-index.lock", "reftable/tables.list.lock", "modules/api/index.lock", "worktrees/main/refs/bisect/bad.lock", ".git/any.lock",
+	} {
+		assert.True(t, IsRepositoryLock("site.git/"+innerPath), innerPath)
+	}
+}
+
 // It is the regression test of X527.
 func TestSwapFileOfADotfileHasOneLeadingDot(t *testing.T) {
 	assert.Contains(t, ListLockNames(".env"), ".env.swp")
