@@ -194,6 +194,7 @@ func (c *catalog) publishLocked() {
 	}
 	for name, previous := range *c.byName.Swap(&byName) {
 		if byName[name] != previous {
+			c.drive.links.expireTargets()
 			c.drive.filesystem.InvalidateName(name)
 		}
 	}

@@ -52,6 +52,9 @@ func (t *linkTable) findTarget(ctx context.Context, id api.NamespaceID) string {
 	return t.getLastTarget(id)
 }
 
+// expireTargets makes the next lookup wait for an update, which gives the synced directories their new former directories.
+func (t *linkTable) expireTargets() { t.updateTime.Store(0) }
+
 func (t *linkTable) getLastTarget(id api.NamespaceID) string {
 	if targets := t.targets.Load(); targets != nil {
 		return (*targets)[id]
@@ -88,6 +91,11 @@ func (t *linkTable) updateTargets() {
 		targets[id] = path
 		if err := errors.Join(os.MkdirAll(directory, 0o700), os.Symlink(path, filepath.Join(directory, id.String()))); err != nil {
 			t.drive.logger.Warn("the project is a symlink only while its directory is synced", "directory", path, "error", err)
+		}
+	}
+	for id, target := range targets {
+		if err := syncer.StoreFormerDirectories(target, t.drive.listFormerDirectories(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			t.drive.logger.Warn("cannot tell a synced directory which projects have had its name", "directory", target, "error", err)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -95,13 +94,16 @@ func (n *namespace) configureEngine(config *engine.Config) (err error) {
 	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
 		return n.linkResolver.ResolveLinks(ctx, filepath.Join(n.drive.mountpoint, n.drive.catalog.getName(n)), linkPaths, n.drive.mapPath)
 	}
-	config.HasFormerFile = func(path string) bool {
-		return slices.ContainsFunc(n.drive.catalog.nameHistory.listRivals(n.id), func(rival api.NamespaceID) bool {
-			_, err := os.Lstat(filepath.Join(n.drive.getBackingDirectory(rival), path))
-			return err == nil
-		})
-	}
+	config.HasFormerFile = func(path string) bool { return syncer.HasFileInAny(n.drive.listFormerDirectories(n.id), path) }
 	return nil
+}
+
+// listFormerDirectories returns the backing directories and the links of the other namespaces that have had a name of the namespace id.
+func (d *drive) listFormerDirectories(id api.NamespaceID) (directories []string) {
+	for _, rival := range d.catalog.nameHistory.listRivals(id) {
+		directories = append(directories, d.getBackingDirectory(rival), filepath.Join(d.stateDirectory, linksName, rival.String()))
+	}
+	return directories
 }
 
 // stop ends the engine. Files that are still open keep their descriptors.

@@ -48,6 +48,8 @@ type Info struct {
 	Size         int64
 	ModifiedTime int64
 	ChangeTime   int64
+	// BirthTime is when the inode was created, or 0 if that is unknown. It is set only in Linux, where no copy preserves it.
+	BirthTime int64
 	// Identity is stable across renames. It includes the birth time, because inode numbers are reused.
 	Identity uint64
 	// HasWeakIdentity means that the volume has no precise birth time. Identity may then change, or pass to another entry, as at each mount of a FUSE or FAT volume.

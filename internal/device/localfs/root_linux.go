@@ -97,6 +97,9 @@ func statAt(directory int, name string) (Info, error) {
 		MountID:      stat.Mnt_id + getBootKey(),
 	}
 	info.HasWeakIdentity = stat.Mask&unix.STATX_BTIME == 0 || isCoarseBirthTime(int64(stat.Btime.Nsec))
+	if !info.HasWeakIdentity {
+		info.BirthTime = ConvertTime(time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)))
+	}
 	info.HasOtherOwner, info.IsSticky = int(stat.Uid) != userID, stat.Mode&unix.S_ISVTX != 0
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:

@@ -6,6 +6,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tessera-drive/tessera/api"
@@ -102,19 +103,16 @@ type destinationSearch struct {
 	destinations map[uint64]holds.Destination
 	arrivals     map[uint64]arrival
 
-	index            scanner.DepartureIndex
-	departuresByName map[string][]scanner.Departure
-	source           Binding
-	sourceUser       string
+	index      scanner.DepartureIndex
+	namesakes  namesakeIndex
+	source     Binding
+	sourceUser string
 	// findSourceRoot runs at most once.
 	findSourceRoot func() string
 }
 
 func (s *destinationSearch) indexDepartures(ctx context.Context, sdk *client.Client, sourcePath string, departures []scanner.Departure) {
-	s.index, s.departuresByName = scanner.NewDepartureIndex(departures), map[string][]scanner.Departure{}
-	for _, departure := range departures {
-		s.departuresByName[departure.Name] = append(s.departuresByName[departure.Name], departure)
-	}
+	s.index, s.namesakes = scanner.NewDepartureIndex(departures), newNamesakeIndex(departures)
 	s.source, _ = ReadBinding(sourcePath) // The engine stops without it.
 	s.sourceUser = readUser(sourcePath)
 	s.findSourceRoot = sync.OnceValue(func() string { return s.source.getRootPath(s.source.FindRemoteRoot(ctx, sdk)) })
@@ -165,6 +163,7 @@ func (s *destinationSearch) searchDirectory(ctx context.Context, other *otherDir
 	isReplica := isSameNamespace && (other.RootID == s.source.RootID || other.RootID == 0 || s.source.RootID == 0)
 	otherUser := readUser(other.path)
 	isOwnCopy := isSameNamespace && (otherUser == s.sourceUser || otherUser == "" || s.sourceUser == "")
+	isMatched := map[namesakeKey]bool{}
 	other.walkTree(".", 0, func(entryPath string, info localfs.Info, ancestorChangeTime int64) {
 		found := arrival{rootPath: other.path, entryPath: entryPath}
 		for departure := range s.index.ListMatches(info, other.isOnDemand) {
@@ -178,20 +177,35 @@ func (s *destinationSearch) searchDirectory(ctx context.Context, other *otherDir
 				s.addArrival(departure, found, other.isPending(entryPath, info))
 			}
 		}
-		for _, departure := range s.departuresByName[info.Name] {
-			switch {
-			case info.Kind == localfs.KindDirectory || !departure.IsUserData || other.isIgnored(entryPath, info):
-			case isOwnCopy && s.isCounterpart(departure, other, entryPath, info, isReplica):
+		if info.Kind == localfs.KindDirectory || len(s.namesakes.byName[info.Name]) == 0 || other.isIgnored(entryPath, info) {
+			return
+		}
+		if isOwnCopy {
+			for _, departure := range s.listCounterparts(other, entryPath, info, isReplica) {
 				s.addArrival(departure, arrival{other.path, entryPath, true}, false)
-			case !isReplica && !departure.WasPresentAfter(info.ChangeTime) && !other.isCommitted(ctx, entryPath, info, true):
-				s.addArrival(departure, found, other.isPending(entryPath, info)) // A save before or after the move has changed its size, mtime or inode.
+			}
+		}
+		// A save before or after the move may have changed its size, mtime or inode.
+		key, departures := s.namesakes.listPossibleSources(info)
+		if !isReplica && len(departures) > 0 && !isMatched[key] && !other.isCommitted(ctx, entryPath, info, true) {
+			isMatched[key] = true
+			for _, departure := range departures {
+				s.addArrival(departure, found, other.isPending(entryPath, info))
 			}
 		}
 	})
 }
 
-// isCounterpart reports whether info, which has the name of departure, is that file in another copy. A replica may lack the rename of an ancestor.
-func (s *destinationSearch) isCounterpart(departure scanner.Departure, other *otherDirectory, entryPath string, info localfs.Info, isReplica bool) bool {
-	return path.Join(other.getRootPath(other.findRemoteRoot()), entryPath) == path.Join(s.findSourceRoot(), departure.Path) ||
-		isReplica && slices.Contains(departure.Stamp.ListRoundings(), scanner.Stamp{Size: info.Size, ModifiedTime: info.ModifiedTime})
+// listCounterparts returns the departures of which info is the file in another copy. A replica may lack the rename of an ancestor.
+func (s *destinationSearch) listCounterparts(other *otherDirectory, entryPath string, info localfs.Info, isReplica bool) (departures []scanner.Departure) {
+	remotePath := path.Join("/", other.getRootPath(other.findRemoteRoot()), entryPath)
+	if sourcePath, isInSource := strings.CutPrefix(remotePath, strings.TrimSuffix(path.Join("/", s.findSourceRoot()), "/")+"/"); isInSource {
+		if departure, isFound := s.namesakes.byPath[sourcePath]; isFound {
+			departures = append(departures, departure)
+		}
+	}
+	if isReplica {
+		departures = append(departures, s.namesakes.takeByStamp(info)...)
+	}
+	return departures
 }

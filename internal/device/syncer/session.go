@@ -84,6 +84,7 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 	config.FindDestinations = newDestinationFinder(s.group, s.directory.Path).findDestinations
 	config.MovedVersions = &movedVersions{namespace: s.namespace}
 	rootPath := s.directory.Path
+	config.HasFormerFile = func(filePath string) bool { return HasFileInAny(readFormerDirectories(rootPath), filePath) }
 	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
 		return s.linkResolver.ResolveLinks(ctx, rootPath, linkPaths, s.getPathMapper())
 	}
