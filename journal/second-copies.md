@@ -22,3 +22,6 @@ So a copy and a deletion between them, as by `mv` across volumes, deletes the fi
 
 **Wrong guesses.** An independent test found three regressions in the first version. The link ended by itself when its directory was absent or partly selected, which hid unsent saves (X581) and made stale saves silent (X580), so now only the user ends it.
 Equal sizes and mtimes made files of disjoint subdirectories count as counterparts (X582), so that evidence now applies only to directories that sync the same entries.
+
+**Checks that the change had weakened.** An independent review named three. `testMoveOfUnsentSave` again requires `synced`. The scenarios of T246, T360 and T361 with renames, a restart of the destination and an unchanged seq are back, as `testRenamesBetweenCopies` and `testMovesToRestartedCopy`.
+T420 for one user again requires that `chown` does not bring the file back, and allows no further wait. It cannot require the deletion without a confirmation, because its control has the disks of T364.

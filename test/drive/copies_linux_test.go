@@ -69,6 +69,8 @@ func TestSecondCopies(t *testing.T) {
 		"SyncedProjectIsASymlink": testSyncedProjectIsASymlink,
 		"MovesBetweenCopies":      testMovesBetweenCopies,
 		"MovesToLaggingCopy":      testMovesToLaggingCopy,
+		"RenamesBetweenCopies":    testRenamesBetweenCopies,
+		"MovesToRestartedCopy":    testMovesToRestartedCopy,
 		"MoveOfUnsentSave":        testMoveOfUnsentSave,
 		"CopyOfAnotherUser":       testCopyOfAnotherUser,
 	})
@@ -172,6 +174,59 @@ func testMovesToLaggingCopy(t *testing.T, ana, ben *device) {
 	require.FileExists(t, filepath.Join(source.path, "edited"), "a rename onto the counterpart needs no confirmation")
 }
 
+// testRenamesBetweenCopies renames entries onto their own paths in a running and a stopped copy (T246). That needs no confirmation.
+func testRenamesBetweenCopies(t *testing.T, ana, ben *device) {
+	files := map[string]string{"renamed": "renamed", "to-stopped": "to-stopped"}
+	first, second := ana.startSyncedCopy("first"), ana.startSyncedCopy("second")
+	waitForBoth := func() {
+		for range 2 { // The second round receives the commits of the first.
+			first.waitUntilSynced()
+			second.waitUntilSynced()
+		}
+	}
+	ana.runShellAt(first.path, `printf renamed > renamed; printf to-stopped > to-stopped; mkdir empty`)
+	waitForBoth()
+	seq := ana.getSeq()
+	ana.runShellAt(first.path, `mv renamed empty ~/second`)
+	waitForBoth()
+	second.stop()
+	ana.runShellAt(first.path, `mv to-stopped ~/second`)
+	first.waitUntilSynced()
+	require.Equal(t, files, ben.readRemoteFiles())
+	require.Equal(t, seq, ana.getSeq(), "no move commits anything")
+	require.FileExists(t, filepath.Join(first.path, "renamed"))
+	require.FileExists(t, filepath.Join(first.path, "to-stopped"))
+	require.DirExists(t, filepath.Join(first.path, "empty"))
+}
+
+// testMovesToRestartedCopy moves files to a copy that has not received them (T360), and to one that restarts before the source asks it (T361).
+func testMovesToRestartedCopy(t *testing.T, ana, ben *device) {
+	source, synced := ana.startSyncedCopy("source"), ana.startSyncedCopy("synced")
+	ana.runShellAt(source.path, `printf 1 > edited; printf 1 > restarted; printf 1 > deleted`)
+	source.waitUntilSynced()
+	synced.waitUntilSynced()
+
+	synced.stop()
+	ana.runShellAt(source.path, `printf 22 > created; printf 22 > unreceived`)
+	source.waitUntilSynced()
+	ana.runShellAt(source.path, `mv created ~/synced; mkdir ~/synced/other; printf 333 > ~/synced/other/unreceived; rm unreceived`)
+	source.waitUntilSynced()
+	require.Equal(t, map[string]string{"edited": "1", "created": "22", "restarted": "1", "deleted": "1"}, ben.readRemoteFiles())
+
+	// The destination finds the server's version of "edited" and "adopted" on its disk while the source is stopped.
+	ana.runShellAt(source.path, `printf 333 > edited; printf 333 > adopted`)
+	source.waitUntilSynced()
+	source.stop()
+	ana.runShellAt(source.path, `mv edited adopted restarted ~/synced; rm deleted`)
+	ana.startSyncedCopy("synced").stop()
+	ana.startSyncedCopy("synced")
+	source = ana.launchSyncedCopy("source", "--confirm")
+	ana.waitUntilBlocked(source.path, "deleted") // It cannot be told from a move (T364).
+	ana.runCLI(0, "resolve", source.path, "--confirm-deletes")
+	source.waitUntilSynced()
+	require.Equal(t, map[string]string{"edited": "333", "adopted": "333", "created": "22", "restarted": "1", "other/unreceived": "333"}, ben.readRemoteFiles())
+}
+
 // testMoveOfUnsentSave moves a save that the offline source has not committed, so that the destination commits it (T366).
 func testMoveOfUnsentSave(t *testing.T, ana, ben *device) {
 	ana.startDrive()
@@ -185,10 +240,7 @@ func testMoveOfUnsentSave(t *testing.T, ana, ben *device) {
 	ana.runShell(`sleep 1; mv cut ~/synced`) // The delay lets the drive hash the save. The result must not depend on it.
 	synced.waitUntilSynced()
 	ana.link.setConnected(true)
-	testcluster.WaitUntil(t, "the drive has restored or blocked the file", func() bool {
-		report := ana.getStatus()
-		return report.Cursor == ana.getSeq() && (report.State == status.Synced || report.State == status.Blocked)
-	})
+	ana.waitUntilSynced()
 	require.Equal(t, map[string]string{"cut": "22"}, ben.readRemoteFiles())
 }
 
