@@ -10,6 +10,9 @@
 
 **Rejected.** Restoring the base of every absent member of a changed package. The manual tells users to delete excluded files to free space, and that cannot be told from a save that removes a picture. It would delete a library's media for everyone, so such a package still gets a conflict copy.
 
+**Why it stays open.** Deleting `Data/photo1.jpg` to free space and then saving a new picture leaves the same files, inodes and times as a save that replaces the picture. The first must keep it on the server, and the second must delete it, so only the user can decide.
+Downloading the absent members into the saved version avoids the conflict, but mixes two versions of a package. Neither was built.
+
 **Test.** `TestReselectedDocumentUploadsASaveThatDeletedMembers` failed without the fix. `TestReselectedDocumentKeepsOtherAbsentMembersOnTheServer` covers the limits.
 
 **Cost.** The records of absent logs, objects and refs stay while their document is omitted and on disk. Each repacked repository costs one pass over the records. No speed was measured.

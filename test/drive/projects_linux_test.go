@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
@@ -26,6 +27,9 @@ func TestMovesBetweenProjects(t *testing.T) {
 	runScenarios(t, map[string]scenario{
 		"EditedFileWaitsForItsDestination": testEditedFileWaitsForItsDestination,
 		"StaleSaveAfterAMove":              testStaleSaveAfterAMove,
+		"ReusedNameOfALink":                testReusedNameOfALink,
+		"LinkWithAReusedName":              testLinkWithAReusedName,
+		"MoveToBlockedDirectory":           testMoveToBlockedDirectory,
 		"ReusedProjectName":                testReusedProjectName,
 	})
 }
@@ -153,6 +157,52 @@ func testReusedProjectName(t *testing.T, ana, _ *device) {
 	current.waitUntilSynced()
 	former.requireRemoteFiles(map[string]string{"cut": generateDocument(-1)})
 	require.Len(t, current.listConflicts(), 1)
+}
+
+// saveAfterNameReuse loads a file of the project of former through the drive, gives its name to that of current, and saves the file (X589).
+func saveAfterNameReuse(t *testing.T, ana, former, current, linked *device) {
+	former.saveRemoteFile("cut", generateDocument(-1))
+	current.saveRemoteFile("cut", generateDocument(3))
+	synced := linked.startSyncedCopy("synced")
+	ana.startDrive()
+	former.readFile("cut")
+	ana.runCLI(0, "namespace", "rename", "films", "films-2026")
+	ana.runCLI(0, "namespace", "rename", "next", "films")
+	current.root = former.root
+	testcluster.WaitUntil(t, "the name leads to the successor", func() bool {
+		ana.runCLI(0, "status", ana.mountpoint)
+		_, formerErr := os.Stat(filepath.Join(ana.mountpoint, "films-2026"))
+		info, err := os.Lstat(current.root)
+		return formerErr == nil && err == nil && info.IsDir() == (linked == former)
+	})
+	current.writeFile("cut", generateDocument(30))
+	testcluster.WaitUntil(t, "the save is committed", func() bool { return current.readRemoteFiles()["cut"] == generateDocument(30) })
+	synced.waitUntilSynced()
+	former.requireRemoteFiles(map[string]string{"cut": generateDocument(-1)})
+	require.Len(t, current.listConflicts(), 1)
+}
+
+func testReusedNameOfALink(t *testing.T, ana, _ *device) {
+	former := ana.createProject("films")
+	saveAfterNameReuse(t, ana, former, ana.createProject("next"), former)
+}
+
+func testLinkWithAReusedName(t *testing.T, ana, _ *device) {
+	current := ana.createProject("next")
+	saveAfterNameReuse(t, ana, ana.createProject("films"), current, current)
+}
+
+// X320
+func testMoveToBlockedDirectory(t *testing.T, ana, _ *device) {
+	archive := ana.createProject("archive")
+	_, err := ana.cluster.Admin.UpdateNamespace(t.Context(), archive.namespace, api.UpdateNamespaceRequest{QuotaBytes: new(int64(1))})
+	require.NoError(t, err)
+	ana.saveRemoteFile("clip", "beyond the quota")
+	source, destination := ana.startSyncedCopy("source"), archive.startSyncedCopy("archive")
+	ana.runShellAt(source.path, `mv clip ~/archive`)
+	ana.waitUntilBlocked(destination.path, "clip")
+	ana.waitUntilBlocked(source.path, "clip")
+	ana.requireRemoteFiles(map[string]string{"clip": "beyond the quota"})
 }
 
 // X184

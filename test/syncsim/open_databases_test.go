@@ -75,3 +75,16 @@ func TestCheckpointDeletesALogThatWasWrittenUnread(t *testing.T) {
 	ben.removeEntry("db-wal")
 	require.Equal(t, snapshot{"db": "r2"}, w.requireConvergence())
 }
+
+// It is the regression test of X532.
+func TestNewLogOfAnOpenDatabaseIsUploadedLikeADocument(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	_, ben := w.startWithFiles(snapshot{"catalog.db": formatDatabase("")})
+	written := snapshot{"catalog.db-wal": "log", "new.db": formatDatabase(""), "new.db-wal": "log", "render.mov": "frames"}
+	ben.writeFiles(written)
+	for _, filePath := range []string{"catalog.db", "catalog.db-wal", "new.db", "new.db-wal", "render.mov"} {
+		require.NoError(t, ben.disk.SetUsage(filePath, localfs.OpenForUpdate))
+	}
+	w.runFor(20 * time.Second)
+	require.Equal(t, snapshot{"catalog.db": formatDatabase(""), "catalog.db-wal": "log", "new.db": formatDatabase(""), "new.db-wal": "log"}, w.readServer())
+}

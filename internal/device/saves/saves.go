@@ -25,7 +25,7 @@ func NewDefaultDelays(settleDelay time.Duration) Delays {
 // OpenFile describes a file that is open for writing.
 type OpenFile struct {
 	HasLockFile bool
-	// IsEstablished means that the file has a revision, or belongs to a package or database.
+	// IsEstablished means that the file has a revision, or is a database with a log or that log.
 	IsEstablished bool
 	// IsReadWrite is called only if the other fields do not decide, because it may be slow.
 	IsReadWrite func() bool

@@ -35,9 +35,9 @@ type otherDirectory struct {
 	filesystem localfs.Filesystem
 	isOnDemand bool
 	// These run at most once.
-	loadRules           func() ignore.Rules
-	findRemoteRoot      func() (string, error)
-	isRunning, isSynced func() bool
+	loadRules                      func() ignore.Rules
+	findRemoteRoot                 func() (string, error)
+	isRunning, isSynced, isBlocked func() bool
 	// listings holds the entries on the server by directory and folded name. listingError ends further requests.
 	listings     map[string]map[string]api.FileState
 	listingError error
@@ -71,6 +71,7 @@ func openOtherDirectory(ctx context.Context, sdk *client.Client, rootPath string
 		report, err := GetStatus(ctx, rootPath)
 		return err == nil && report.State == status.Synced
 	})
+	other.isBlocked = sync.OnceValue(func() bool { return isClientBlocked(rootPath) })
 	if other.root, err = localfs.OpenRootForReading(rootPath); err != nil {
 		return nil, err
 	}
@@ -117,7 +118,25 @@ func (d *otherDirectory) isIgnored(entryPath string, info localfs.Info) bool {
 }
 
 func (d *otherDirectory) isPending(entryPath string, info localfs.Info) bool {
-	return !d.isIgnored(entryPath, info) && d.isRunning()
+	return !d.isIgnored(entryPath, info) && d.isRunning() && !d.isBlocked()
+}
+
+// blockedStatusTimeout bounds the time for which a suspended client delays the deletions of another.
+const blockedStatusTimeout = time.Second
+
+// isClientBlocked reports whether the client of rootPath answers that it has only blocked work. It asks for verification 1, which starts no scan.
+func isClientBlocked(rootPath string) bool {
+	result := make(chan bool, 1)
+	go func() {
+		report, err := ipc.Send(rootPath, ipc.GetStatus.WithPath("1"))
+		result <- err == nil && report.State == status.Blocked
+	}()
+	select {
+	case isBlocked := <-result:
+		return isBlocked
+	case <-time.After(blockedStatusTimeout):
+		return false
+	}
 }
 
 // isCommitted reports whether the entry has reached the server. The directory's own status decides if this user cannot read its

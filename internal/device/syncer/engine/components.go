@@ -57,6 +57,7 @@ type components struct {
 	volumes      *volumes.Table
 	usage        *usage.Monitor
 	predecessors *predecessors.Log
+	lastCopies   *holds.LastCopyGuard
 	holds        *holds.Guard
 	destinations *holds.DestinationTracker
 	rules        *ignorefile.Loader
@@ -139,9 +140,8 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, State: e.state, Database: config.Database, MovedVersions: config.MovedVersions, HasFormerFile: config.HasFormerFile,
 	})
 	e.scanner.OnOmission, e.scanner.GetHistoryID = e.predecessors.RecordOmission, func() string { return state.HistoryID }
-	if config.Stubs == nil { // A drive has no selection, and its ignored stubs have rules of their own.
-		e.scanner.Bases = &state.OmittedBases
-	}
+	e.scanner.Bases = &state.OmittedBases
+	e.lastCopies = holds.NewLastCopyGuard(holds.LastCopyGuardConfig{Trees: e.trees, Session: e.session})
 	e.holds = holds.NewGuard(holds.Config{
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Transfers: e.transfers, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store,
 		Session: e.session, Copies: e.copies, Accesses: e.accesses, Volumes: e.volumes, Predecessors: e.predecessors, Database: config.Database,

@@ -206,6 +206,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.restoration.TrackDirectory(node)
 	e.store.TrackLocalChange(node)
 	e.holds.TrackRemoval(node)
+	e.lastCopies.TrackNode(node)
 	e.copies.TrackNode(node)
 	e.resolutions.TrackConflict(node)
 	e.jobs.TrackGrowth(node)
@@ -233,6 +234,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 		return 0, err
 	}
 	idleTime = e.runStreaming(ctx, idleTime)
+	e.config.Siblings.SetBlocked(e.config.Namespace, e.hasOnlyBlockedWork())
 	obstacle := cmp.Or(e.local.GetPauseError(), e.session.GetOfflineError())
 	if e.gate.AnswerRequests(obstacle); obstacle == nil && e.listings.HasQueries() {
 		return 0, nil
@@ -259,6 +261,7 @@ func (e *Engine) runComponents(ctx context.Context) (idleTime time.Duration, err
 		}
 	}
 	e.selection.DropReplacedPaths() // After a crash they would hide what is about to be downloaded.
+	e.lastCopies.ClearConfirmedFlags()
 	e.gate.PrioritizeRequests()
 	e.planActions(ctx)
 	e.storage.UpdateStorage()
@@ -312,6 +315,11 @@ func (e *Engine) IsSettled() bool {
 	}
 	return !e.state.IsRestoreCheckPending && e.state.Commit == nil && !e.uploads.HasUploads() && !e.session.NeedsJournalRead() &&
 		!e.listings.HasQueries() && e.queue.IsSettled() && !e.queue.HasVerifications() && !e.queue.HasDeadline() && !e.rules.HasUnloadedRules() && e.retained.IsSettled()
+}
+
+// hasOnlyBlockedWork reports whether an entry is blocked, and nothing else is in progress.
+func (e *Engine) hasOnlyBlockedWork() bool {
+	return e.queue.HasOnlyBlockedNodes() && e.jobs.IsIdle() && e.state.Commit == nil && !e.uploads.HasUploads() && !e.HasChanges()
 }
 
 // GetCursor returns the journal position of the remote tree, if it has been listed and the user is still a member.

@@ -59,6 +59,9 @@ func (e *Engine) planActions(ctx context.Context) {
 func (e *Engine) advanceNode(ctx context.Context, node *tree.Node, pass *planner.Planner, planNode func(*tree.Node) planner.Action) (actionCount int) {
 	for ; ; actionCount++ {
 		action := planNode(node)
+		if e.queue.SetDependency(node, action.Node); action.Kind == planner.Wait && action.Other != nil {
+			e.queue.SetDependency(node, action.Other)
+		}
 		switch {
 		case action.Kind == planner.None && action.Node == node:
 			e.finishNode(node)
@@ -119,6 +122,11 @@ func (e *Engine) prepareAction(ctx context.Context, action planner.Action) error
 			return err
 		}
 	}
+	if isLocalRemoval(action) {
+		if err := e.lastCopies.CheckRemovable(ctx, action.ListNodes()); err != nil {
+			return err
+		}
+	}
 	switch action.Kind {
 	case planner.SetBase:
 		return e.verifyNewBase(action.Node, action.Base)
@@ -140,6 +148,17 @@ func (e *Engine) prepareAction(ctx context.Context, action planner.Action) error
 		return e.volumes.CheckExclusiveRename(action.Node)
 	}
 	return nil
+}
+
+// isLocalRemoval reports whether action removes the local files that the server has deleted, or lets another file replace them.
+func isLocalRemoval(action planner.Action) bool {
+	switch action.Kind {
+	case planner.DeleteLocal, planner.DeletePackage, planner.DownloadPackage, planner.DownloadGroup:
+		return true
+	case planner.Rebind:
+		return action.Node.HasFlag(tree.Reincluded) && !action.Node.Local.HasSameData(action.Other.Remote.Content)
+	}
+	return false
 }
 
 // verifyNewBase returns localfs.ErrChanged if base takes new data from a local entry that has changed since its scan.

@@ -28,13 +28,13 @@ func (e *Engine) BuildReport() status.Report {
 		UploadedBytes: e.transfers.UploadedBytes.Load(), DownloadedBytes: e.transfers.DownloadedBytes.Load(),
 	}
 	report.ExcludedPaths, report.OnlyPaths = e.selection.GetPaths()
-	isWaiting := e.holds.FindWaitingMembers()
+	isWaiting, unsynced := e.holds.FindWaitingMembers(), unsyncedNodes{blockedDocuments: tree.Set{}}
 	for node := range e.trees.All() {
 		if node.Local != nil {
 			report.EntryCount++
 		}
 		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !e.usage.IsContendedLock(node) && !isWaiting[node] {
-			e.reportUnsyncedNode(&report, node)
+			e.reportUnsyncedNode(&report, node, &unsynced)
 		} else if needsHydration := e.storage.NeedsHydration(node); needsHydration && e.queue.HasCurrentError(node) {
 			report.AddBlocked(node.GetDisplayPath(), e.queue.GetReason(node))
 		} else if needsHydration {
@@ -43,6 +43,7 @@ func (e *Engine) BuildReport() status.Report {
 			report.AddPending(node.GetDisplayPath(), "to be verified after a crash, reboot or remount")
 		}
 	}
+	e.reportIdleNodes(&report, unsynced)
 	for path, problem := range e.scanner.ListProblems() {
 		report.AddBlocked(path, problem.Error())
 	}
@@ -64,7 +65,52 @@ func (e *Engine) BuildReport() status.Report {
 	return report
 }
 
-func (e *Engine) reportUnsyncedNode(report *status.Report, node *tree.Node) {
+// findDocumentRoot returns the package of node, the primary file of its group, or else node.
+func (e *Engine) findDocumentRoot(node *tree.Node) *tree.Node {
+	if root := node.FindDocument(); root != node {
+		return root
+	} else if members := e.trees.FindGroup(node); members != nil {
+		return members[0]
+	}
+	return node
+}
+
+// unsyncedNodes is what reportUnsyncedNode leaves to reportIdleNodes.
+type unsyncedNodes struct {
+	// idle nodes have no error, job or delay of their own.
+	idle []*tree.Node
+	// blockedDocuments holds findDocumentRoot of each node that the report lists with its error.
+	blockedDocuments tree.Set
+}
+
+// reportIdleNodes omits the nodes that cannot sync before a blocked one, so that they do not keep the state pending.
+func (e *Engine) reportIdleNodes(report *status.Report, unsynced unsyncedNodes) {
+	isBlocked := func(node *tree.Node) bool {
+		return node != nil && len(unsynced.blockedDocuments) > 0 && unsynced.blockedDocuments.Contains(e.findDocumentRoot(node))
+	}
+	for _, node := range unsynced.idle {
+		if !node.IsDeletedLocally() || !e.config.Siblings.IsHolderBlocked(e.config.Namespace, node) {
+			continue
+		}
+		report.AddBlocked(node.GetDisplayPath(), "may have been moved to another synced directory, where it is blocked, so the server keeps it")
+		for ; node.IsDeletedLocally(); node = node.Remote.Parent {
+			unsynced.blockedDocuments.SetMembership(e.findDocumentRoot(node), true)
+		}
+	}
+	for _, node := range unsynced.idle {
+		switch {
+		case !node.NeedsHash() && (isBlocked(node) || isBlocked(e.queue.GetDependency(node))):
+		case node.IsDeletedLocally():
+			report.AddPending(node.GetDisplayPath(), "deleted here")
+		case node.Local != node.Synced:
+			report.AddPending(node.GetDisplayPath(), "changed here")
+		default:
+			report.AddPending(node.GetDisplayPath(), "changed on the server")
+		}
+	}
+}
+
+func (e *Engine) reportUnsyncedNode(report *status.Report, node *tree.Node, unsynced *unsyncedNodes) {
 	if node.Local == nil {
 		remotePath := node.GetPath(tree.Remote)
 		if e.scanner.IsIgnored(remotePath, node.IsDirectory()) {
@@ -81,29 +127,23 @@ func (e *Engine) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 		}
 		return
 	}
-	reason := "changed on the server"
 	switch hold := e.holds.GetUploadHold([]*tree.Node{node}); {
 	case e.queue.HasCurrentError(node):
 		report.AddBlocked(node.GetDisplayPath(), e.queue.GetReason(node))
-		return
+		unsynced.blockedDocuments.SetMembership(e.findDocumentRoot(node), true)
 	case e.queue.HasCurrentError(node.FindDocument()):
 		report.AddBlocked(node.GetDisplayPath(), e.queue.GetReason(node.FindDocument()))
-		return
+		unsynced.blockedDocuments.SetMembership(node.FindDocument(), true)
 	case !e.holds.IsReturnedEntry(node) && (e.holds.AwaitsBlockedDeletion(node) || e.holds.FindReturnedAncestor(node) != nil):
-		return
 	case hold != nil:
 		report.AddBlocked(node.GetDisplayPath(), hold.Error())
-		return
 	case e.jobs.IsRunning(node):
-		reason = string(e.jobs.GetKind(node))
+		report.AddPending(node.GetDisplayPath(), string(e.jobs.GetKind(node)))
 	case e.queue.IsDelayed(node):
-		reason = e.queue.GetReason(node)
-	case node.IsDeletedLocally():
-		reason = "deleted here"
-	case node.Local != node.Synced:
-		reason = "changed here"
+		report.AddPending(node.GetDisplayPath(), e.queue.GetReason(node))
+	default:
+		unsynced.idle = append(unsynced.idle, node)
 	}
-	report.AddPending(node.GetDisplayPath(), reason)
 }
 
 func (e *Engine) summarizeReport(report status.Report) (state status.State, reason string) {

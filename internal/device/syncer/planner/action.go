@@ -9,7 +9,7 @@ type Kind string
 const (
 	// None means that the node is in sync.
 	None Kind = ""
-	// Wait means that the node depends on a job, a commit or a timer.
+	// Wait means that the node depends on a job, a commit or a timer. Other, if set, is the busy node that has its name.
 	Wait Kind = "wait"
 	// Skip means that the node is excluded from this device.
 	Skip Kind = "skip"

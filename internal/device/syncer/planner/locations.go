@@ -43,7 +43,7 @@ func (p *Planner) decideLocalLocation(node *tree.Node, kind Kind) Action {
 	case occupant == nil:
 		return Action{Kind: kind, Node: node}
 	case p.conditions.IsBusy(occupant) && !p.isLeftoverDirectory(occupant):
-		return Action{Kind: Wait, Node: node}
+		return Action{Kind: Wait, Node: node, Other: occupant}
 	case kind == Download && occupant.Remote == nil && occupant.Kind == node.Kind:
 		if occupant.IsDirectory() && occupant.IsMoved(tree.Local) && tree.FindPackage(tree.Local, occupant) == nil {
 			return p.cancelDeletion(KeepLocal, occupant) // The merge would hide the move, which keeps its entries.
@@ -94,7 +94,7 @@ func (p *Planner) decideRemoteLocation(node *tree.Node, kind Kind) Action {
 // decideRemoteCollision handles a local entry whose location occupant holds on the server.
 func (p *Planner) decideRemoteCollision(node, occupant *tree.Node) Action {
 	if p.conditions.IsBusy(occupant) {
-		return Action{Kind: Wait, Node: node}
+		return Action{Kind: Wait, Node: node, Other: occupant}
 	}
 	isLeaving := occupant.IsDeletedLocally() || occupant.IsMoved(tree.Local) && !occupant.IsMoved(tree.Remote)
 	if occupant.Kind == node.Kind {

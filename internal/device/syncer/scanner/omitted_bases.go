@@ -10,6 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -73,7 +74,7 @@ func (s *Scanner) findDirectoryID(directoryPath string) api.FileID {
 func (s *Scanner) addNode(entry arrival) *tree.Node {
 	base, _ := s.findBase(cmp.Or(entry.parent.node.FileID, s.duplicateIDs[entry.parent.node]), entry.info.Name)
 	// In another history, the absence of a file ID from the server is no deletion.
-	if base.FileID == 0 || base.Kind != entry.info.Kind || base.HistoryID != s.GetHistoryID() {
+	if base.FileID == 0 || base.Kind != entry.info.Kind || base.HistoryID != s.GetHistoryID() || s.Stubs != nil && !continuesBase(entry.info, base) {
 		return s.trees.AddNode(entry.info.Kind)
 	}
 	node := s.trees.FindByFileID(base.FileID)
@@ -89,10 +90,21 @@ func (s *Scanner) addNode(entry arrival) *tree.Node {
 	node.Fingerprint = localfs.Fingerprint{Identity: entry.info.Identity, Stamp: base.Stamp}
 	if node.Kind == localfs.KindFile {
 		node.Verification = tree.Unverified
+		node.SetFlag(tree.Reincluded, true)
 	}
-	node.SetFlag(tree.HashedWhileOpen|tree.PresumedUnwritten|tree.OverwrittenByMove|tree.RewrittenRemotely, false)
+	node.SetFlag(tree.HashedWhileOpen|tree.PresumedUnwritten|tree.OverwrittenByMove|tree.RewrittenRemotely|tree.Unrecorded, false)
+	node.SetPlaceholder(entry.info.Placeholder)
 	s.trees.SetEntries(node, synced, synced, node.Remote)
 	return node
+}
+
+// continuesBase reports whether the entry info of an on-demand directory is base or an edit of it. No record says what
+// has happened to an omitted entry, so another stub, a changed symlink or a possible stub of another key may be no application's work; see tree.Unrecorded.
+func continuesBase(info localfs.Info, base tree.OmittedBase) bool {
+	if info.Placeholder != nil {
+		return info.Placeholder.ContentID == base.Content.ID
+	}
+	return info.Fingerprint().Stamp == base.Stamp || info.Kind == localfs.KindFile && info.Size != stub.Size
 }
 
 // DropObsoleteBases deletes the records of the entries that have left the disk, or are in the local tree again.

@@ -108,6 +108,8 @@ const (
 	// Installing marks a directory that was listed on demand, until its children are on disk.
 	Installing
 	_ // 7b4767fc sets this bit in stored nodes.
+	// Reincluded marks a file that the rules have omitted, until the server is known to have it; see holds.LastCopyGuard.
+	Reincluded
 )
 
 // Verification says whether the fingerprint of a local file vouches for its content ID.

@@ -24,7 +24,7 @@ type Registry struct {
 }
 
 type sibling struct {
-	hasScanned, isStopped bool
+	hasScanned, isStopped, isBlocked bool
 	// identities are all that each uncommitted local entry has had. Hard links share one, so they are counted.
 	identities     map[*tree.Node][]uint64
 	identityCounts map[uint64]int
@@ -239,6 +239,22 @@ func (s *Registry) CheckDeletion(namespace api.NamespaceID, node *tree.Node) (is
 		}
 	})
 	return isHeld, isHolderStopped
+}
+
+// SetBlocked records whether the engine of namespace has only blocked work.
+func (s *Registry) SetBlocked(namespace api.NamespaceID, isBlocked bool) {
+	s.withSibling(namespace, func(own *sibling) { own.isBlocked = isBlocked })
+}
+
+// IsHolderBlocked reports whether an engine that has only blocked work may hold the entry of node uncommitted.
+func (s *Registry) IsHolderBlocked(namespace api.NamespaceID, node *tree.Node) (isBlocked bool) {
+	s.withSibling(namespace, func(own *sibling) {
+		query := own.deletions[node]
+		for _, other := range s.engines {
+			isBlocked = isBlocked || other != own && query != nil && other.isBlocked && other.hasUncommittedEntry(query.Departure)
+		}
+	})
+	return isBlocked
 }
 
 // TakeOmittedPath returns the path at which another engine has found the entry of node and does not sync it, or "". That engine is then asked again.

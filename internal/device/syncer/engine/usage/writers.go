@@ -3,9 +3,11 @@ package usage
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/saves"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -30,12 +32,17 @@ func (u *Monitor) MayHashWhileOpen(node *tree.Node, unchangedDuration time.Durat
 		return false
 	}
 	_, isLocked := u.findLockFile(node.Local.Location)
-	return unchangedDuration >= u.Delays.GetOpenDelay(saves.OpenFile{HasLockFile: isLocked, IsEstablished: node.Synced != nil, IsReadWrite: func() bool {
+	return unchangedDuration >= u.Delays.GetOpenDelay(saves.OpenFile{HasLockFile: isLocked, IsEstablished: node.Synced != nil || u.isInDatabase(node), IsReadWrite: func() bool {
 		if u.descriptorChecks[node].fingerprint != node.Fingerprint {
 			u.descriptorChecks[node] = descriptorCheck{node.Fingerprint, u.Filesystem.IsOpen(node.GetPath(tree.Local), localfs.OpenForUpdate)}
 		}
 		return u.descriptorChecks[node].isReadWrite
 	}})
+}
+
+// isInDatabase reports whether node is a database with a log, or that log, which each session creates again.
+func (u *Monitor) isInDatabase(node *tree.Node) bool {
+	return slices.ContainsFunc(u.Trees.FindGroup(node), func(member *tree.Node) bool { return member.Local != nil && names.IsDatabaseLog(member.Local.Name) })
 }
 
 // A write through a mapping or another hard link causes no notification. A full scan finds it by

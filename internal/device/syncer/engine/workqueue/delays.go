@@ -141,6 +141,31 @@ func (q *Queue) HasCurrentError(node *tree.Node) bool {
 	return q.IsBlocked(node) && !q.delays[node].isStale
 }
 
+// SetDependency records that the next action for node is one of dependency, which may be node itself.
+func (q *Queue) SetDependency(node, dependency *tree.Node) {
+	if dependency == node {
+		delete(q.dependencies, node)
+	} else {
+		q.dependencies[node] = dependency
+	}
+}
+
+// GetDependency returns the other node that node waited for at its last planning, or nil.
+func (q *Queue) GetDependency(node *tree.Node) *tree.Node { return q.dependencies[node] }
+
+// HasOnlyBlockedNodes reports whether a node has a current error, and no other is ready, delayed or waits for a time.
+func (q *Queue) HasOnlyBlockedNodes() bool {
+	if len(q.delays) == 0 || q.HasReadyNodes() || q.HasDeadline() {
+		return false
+	}
+	for node := range q.delays {
+		if !q.HasCurrentError(node) {
+			return false
+		}
+	}
+	return true
+}
+
 // IsTransient reports whether node has had no failure, or one that a rescan resolves.
 func (q *Queue) IsTransient(node *tree.Node) bool {
 	return q.delays[node] == nil || q.HasDelay(node, DelayBrief)

@@ -53,11 +53,13 @@ type Queue struct {
 	skipped       []*tree.Node
 	delays        map[*tree.Node]*delay
 	nextRetryTime time.Time
+	// dependencies holds, for a node that waits for another one, the end of that chain at its last planning.
+	dependencies map[*tree.Node]*tree.Node
 }
 
 // New returns a Queue that tracks no node yet.
 func New(config Config) *Queue {
-	return &Queue{Config: config, delays: map[*tree.Node]*delay{}, holdEndTime: Never, nextRetryTime: Never}
+	return &Queue{Config: config, delays: map[*tree.Node]*delay{}, dependencies: map[*tree.Node]*tree.Node{}, holdEndTime: Never, nextRetryTime: Never}
 }
 
 // PushNode puts node on top of the stack. An older element for it is dropped when it is popped.
