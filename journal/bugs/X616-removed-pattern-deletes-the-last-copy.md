@@ -12,4 +12,4 @@
 
 **Test.** `TestReincludedLastCopyStaysOnDisk`, `TestPurgeAfterAReinclusionDeletesTheLocalFile` and the script X616.
 
-**Cost.** One history query for each such deleted file, and one journal read after a reinclusion. A purged file stays on a device that had left it out, until its user deletes it.
+**Cost.** One history query for each such deleted file, in a job so that saves do not wait, and one journal read after a reinclusion. A purged file stays on a device that had left it out, until its user deletes it.

@@ -141,7 +141,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	})
 	e.scanner.OnOmission, e.scanner.GetHistoryID = e.predecessors.RecordOmission, func() string { return state.HistoryID }
 	e.scanner.Bases = &state.OmittedBases
-	e.lastCopies = holds.NewLastCopyGuard(holds.LastCopyGuardConfig{Trees: e.trees, Session: e.session})
+	e.lastCopies = holds.NewLastCopyGuard(holds.LastCopyGuardConfig{Trees: e.trees, Queue: e.queue, RunJob: runJob, Session: e.session})
 	e.holds = holds.NewGuard(holds.Config{
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Transfers: e.transfers, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store,
 		Session: e.session, Copies: e.copies, Accesses: e.accesses, Volumes: e.volumes, Predecessors: e.predecessors, Database: config.Database,

@@ -274,6 +274,7 @@ func (e *Engine) runComponents(ctx context.Context) (idleTime time.Duration, err
 	e.permissions.ApplyPendingModes()
 	e.jobs.LaunchBatchedJobs(ctx)
 	e.destinations.LaunchSearch(ctx)
+	e.lastCopies.LaunchQueries(ctx)
 	e.renames.LaunchSearches(ctx)
 	e.links.LaunchResolution(ctx)
 	e.scrubber.RunStep(ctx)
@@ -307,7 +308,7 @@ func (e *Engine) releaseIdleResources() {
 // IsSettled reports whether no work remains that will complete without an outside event.
 func (e *Engine) IsSettled() bool {
 	if !e.jobs.IsIdle() || e.destinations.IsSearching() || e.renames.IsSearching() || e.links.IsResolving() || e.storage.IsHydrating() ||
-		e.HasChanges() || e.config.Siblings.MayNeedAnswer(e.config.Namespace) {
+		e.lastCopies.IsQuerying() || e.HasChanges() || e.config.Siblings.MayNeedAnswer(e.config.Namespace) {
 		return false
 	}
 	if e.local.GetPauseError() != nil || e.session.GetOfflineError() != nil {

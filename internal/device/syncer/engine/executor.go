@@ -123,7 +123,7 @@ func (e *Engine) prepareAction(ctx context.Context, action planner.Action) error
 		}
 	}
 	if isLocalRemoval(action) {
-		if err := e.lastCopies.CheckRemovable(ctx, action.ListNodes()); err != nil {
+		if err := e.lastCopies.CheckRemovable(action.ListNodes()); err != nil {
 			return err
 		}
 	}

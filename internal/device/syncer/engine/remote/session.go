@@ -167,7 +167,7 @@ func (s *Session) StatAtCursor(ctx context.Context, fileID api.FileID) (api.File
 	return s.Server.Stat(ctx, s.Namespace, client.Query{FileID: fileID, Seq: s.State.Cursor})
 }
 
-// ListHistory yields the pages of the revisions of fileID, newest first.
+// ListHistory yields the pages of the revisions of fileID, newest first. It is safe for concurrent use.
 func (s *Session) ListHistory(ctx context.Context, fileID api.FileID) iter.Seq2[api.Listing, error] {
 	return s.listPages(ctx, client.History, client.Query{FileID: fileID})
 }
