@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +47,10 @@ type channel struct {
 	isInterrupted atomic.Bool
 	// isOutageShared is set while every gateway lacks the backends that this one lacks.
 	isOutageShared atomic.Bool
-	lossVersion    atomic.Uint64
+	// silentURLs holds the last frame of devicewire.KindSilentGateways. isProbing is set while probeSilentGateways runs.
+	silentURLs  atomic.Pointer[[]string]
+	isProbing   atomic.Bool
+	lossVersion atomic.Uint64
 
 	mutex   sync.Mutex
 	err     error // Set once the channel is closed.
@@ -282,6 +286,8 @@ func (c *channel) handleFrame(header devicewire.Header, payload []byte) (err err
 		c.handleGrantLocked(devicewire.ParseCredit(payload))
 	case header.Kind == devicewire.KindSharedOutage:
 		c.isOutageShared.Store(devicewire.ParseNumber(payload) == 1)
+	case header.Kind == devicewire.KindSilentGateways:
+		c.silentURLs.Store(new(strings.Fields(string(payload))))
 	case header.Kind == devicewire.KindLossVersion:
 		c.lossVersion.Store(devicewire.ParseNumber(payload))
 	case header.Kind == devicewire.KindPushOffer || header.Kind == devicewire.KindPush:

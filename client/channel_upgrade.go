@@ -92,7 +92,7 @@ func (a *upgradeAttempt) requestUpgrade(ctx context.Context, conn *http.ClientCo
 	current := exchange{attempt: &attempt{client: client, gateway: a.gateway, call: &request{}}, requestID: cryptorand.Text()}
 	upgraded, response, err := websocket.Dial(ctx, a.gateway.baseURL.String()+devicewire.Path, &websocket.DialOptions{ //nolint:bodyclose // The library closes it.
 		HTTPClient:   &http.Client{Transport: upgradeTransport{conn, output}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
-		HTTPHeader:   http.Header{"Authorization": {client.login.Load().authorization}, api.HeaderRequestID: {current.requestID}},
+		HTTPHeader:   http.Header{"Authorization": {client.login.Load().authorization}, api.HeaderRequestID: {current.requestID}, devicewire.HeaderSilentGateways: {"1"}},
 		Subprotocols: []string{devicewire.Protocol},
 	})
 	if response == nil {

@@ -46,10 +46,7 @@ func (g *Gateway) updateChannels(isDraining bool) (isReady bool) {
 		HasFailedRecently:   g.faults.isInBackoff(now),
 		UnavailableBackends: g.listUnavailableBackends(reportedFeedAge),
 	})
-	if isOutageShared(unavailable, peers) {
-		g.sharedOutageTime = now
-	}
-	g.channels.IsOutageShared.Store(isReady && now.Sub(g.sharedOutageTime) < sharedOutageMemory)
+	g.reportSharedOutage(now, isReady, unavailable, peers)
 	return isReady
 }
 
@@ -79,6 +76,7 @@ func (g *Gateway) moveDevices(now time.Time, health gatewayHealth, peers latency
 func (g *Gateway) withdrawFromPeers() {
 	g.reach.state.Store(new(latencypb.GatewayState))
 	g.channels.IsOutageShared.Store(false)
+	g.channels.SilentGateways.Store(new(""))
 }
 
 // joinSiteGatewayURLs returns the value of devicewire.HeaderSiteGateways, which is empty in a cluster without sites.

@@ -54,11 +54,11 @@ type Gateway struct {
 
 	admission *admission.Controller
 	buffers   *admission.Budget
-	// These are when the gateway last had no room for more devices, and shared an outage. They, faults, partitions and balancer belong to updateChannels.
-	busyTime, sharedOutageTime time.Time
-	faults                     faultDetector
-	partitions                 partitionDetector
-	balancer                   channelBalancer
+	// These are when the gateway last had no room for more devices, shared an outage, and shared it with all but silent peers. They, faults, partitions and balancer belong to updateChannels.
+	busyTime, sharedOutageTime, silentPeersTime time.Time
+	faults                                      faultDetector
+	partitions                                  partitionDetector
+	balancer                                    channelBalancer
 }
 
 // Run serves devices on runtime.HTTPListener until ctx ends, and then lets

@@ -17,13 +17,10 @@ type partitionDetector struct {
 // detectMinoritySide reports whether this gateway has lacked every shard and a majority of the metadata nodes for
 // peerReportDelay, while another gateway has a shard, or at most half of the gateways are on this side.
 func (d *partitionDetector) detectMinoritySide(now time.Time, shards []int, unavailableBackends []uint32, metadata, peers latency.Table) bool {
-	hasShard := func(backends []uint32) bool {
-		return slices.ContainsFunc(shards, func(shardIndex int) bool { return !slices.Contains(backends, uint32(shardIndex)+1) })
-	}
 	isBetterElsewhere := len(peers) > 0 && 2*(countResponding(peers)+1) <= len(peers)+1 || slices.ContainsFunc(peers, func(peer latency.Measurement) bool {
-		return isResponding(peer) && peer.Gateway.GetUrl() != "" && hasShard(peer.Gateway.UnavailableBackends)
+		return isResponding(peer) && peer.Gateway.GetUrl() != "" && hasAnyShard(shards, peer.Gateway.UnavailableBackends)
 	})
-	if d.majorityTime.IsZero() || hasShard(unavailableBackends) || 2*countResponding(metadata) > len(metadata) || !isBetterElsewhere {
+	if d.majorityTime.IsZero() || hasAnyShard(shards, unavailableBackends) || 2*countResponding(metadata) > len(metadata) || !isBetterElsewhere {
 		d.majorityTime = now
 	}
 	return now.Sub(d.majorityTime) >= peerReportDelay

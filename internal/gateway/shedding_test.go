@@ -136,3 +136,15 @@ func TestOutageIsSharedOnlyIfEveryPeerReportsIt(t *testing.T) {
 	assert.False(t, isOutageShared([]uint32{2}, latency.Table{newPeerWithout(2), silent}))
 	assert.False(t, isOutageShared([]uint32{2}, latency.Table{newPeerWithout(2), {}}))
 }
+
+func TestSilentPeersAreNamedOnlyIfAllOthersShareAPartialOutage(t *testing.T) {
+	shards, lacksShard1 := []int{0, 1}, []uint32{2}
+	sharing, healthy := latency.Measurement{Gateway: &latencypb.GatewayState{UnavailableBackends: []uint32{1, 2}}}, latency.Measurement{Gateway: &latencypb.GatewayState{}}
+	down, late := latency.Measurement{Address: "down"}, latency.Measurement{Address: "late", RoundTrip: latency.Unreachable, Gateway: healthy.Gateway}
+	assert.Equal(t, []string{"down", "late"}, listSilentPeers(lacksShard1, shards, latency.Table{down, sharing, late}))
+	assert.Equal(t, []string{"down"}, listSilentPeers(lacksShard1, shards, latency.Table{down}))
+	assert.Empty(t, listSilentPeers(nil, shards, latency.Table{down, sharing}), "there is no outage")
+	assert.Empty(t, listSilentPeers(lacksShard1, shards, latency.Table{down, sharing, healthy}), "a peer has the shard")
+	assert.Empty(t, listSilentPeers([]uint32{1, 2}, shards, latency.Table{down, sharing}), "the gateway has no shard")
+	assert.Empty(t, listSilentPeers(lacksShard1, shards, latency.Table{down, late}), "most gateways are silent")
+}

@@ -20,9 +20,10 @@ func countWatchRequests(t *testing.T, gateway *localcluster.Node) (count int) {
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	_, value, _ := strings.Cut(string(metrics), `tessera_gateway_request_duration_seconds_count{endpoint="GET /v1/watch"}`)
-	_, err = fmt.Sscan(value, &count)
-	require.NoError(t, err)
+	if _, value, isFound := strings.Cut(string(metrics), `tessera_gateway_request_duration_seconds_count{endpoint="GET /v1/watch"}`); isFound {
+		_, err = fmt.Sscan(value, &count)
+		require.NoError(t, err)
+	}
 	return count
 }
 
@@ -60,7 +61,9 @@ func TestSubscriptionsOfADeviceCostOneRequestAndAreRefusedSeparately(t *testing.
 		})
 	}
 	// A stall of the machine adds retries, but not one request for each namespace.
-	require.Less(t, countWatchRequests(t, cluster.FindNode("gateway-0")), namespaceCount)
+	requestCount := countWatchRequests(t, cluster.FindNode("gateway-0"))
+	require.Positive(t, requestCount)
+	require.Less(t, requestCount, namespaceCount)
 
 	require.NoError(t, cluster.Admin.RemoveMember(t.Context(), cursors[0].Namespace, "ana"))
 	testcluster.WaitUntil(t, "the removed member's subscription ends", func() bool {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/fault"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
@@ -65,4 +67,45 @@ func TestAvailableNamespaceIsDeliveredWhileTheDeviceSearchesForAnotherGateway(t 
 	require.NoError(t, localcluster.ForEachNode(outage.Nodes, (*localcluster.Node).Kill))
 	testcluster.WaitUntil(t, "the device searches for another gateway", func() bool { return isRefused.Load() && isSearching.Load() })
 	requireDelivery()
+}
+
+// It is the regression test of X614.
+func TestDeviceStaysDuringAShardOutageUntilASilentGatewayAnswersIt(t *testing.T) {
+	t.Parallel()
+	const probeCount = 5
+	options := testcluster.ShardOutageOptions
+	options.GatewayCount, options.StorageNodeCount = 3, 3
+	cluster := testcluster.Start(t, options)
+	outage, gateways := cluster.PlanShardOutage(), cluster.ListNodes(node.RoleGateway)
+	namespace, err := cluster.Admin.ResolveNamespace(t.Context(), cluster.CreateNamespaceInShard(cluster.Admin, "unavailable", outage.UnavailableShard))
+	require.NoError(t, err)
+	silent := gateways[2]
+	for _, peer := range gateways[:2] {
+		require.NoError(t, peer.SetConditions(fault.Conditions{BlockedAddresses: []string{silent.Address}}))
+	}
+	require.NoError(t, localcluster.ForEachNode(outage.Nodes, (*localcluster.Node).Kill))
+
+	tlsConfig, err := client.LoadTLSConfig(cluster.CAFile)
+	require.NoError(t, err)
+	var isSilentReachable atomic.Bool
+	var successiveProbeCount atomic.Int32
+	sdk, err := client.New(client.Config{Gateways: cluster.Gateways, Token: cluster.AdminToken, TLS: tlsConfig,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != silent.HTTPAddress {
+				successiveProbeCount.Store(0)
+			} else if !isSilentReachable.Load() {
+				successiveProbeCount.Add(1)
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+	})
+	require.NoError(t, err)
+	defer sdk.Close()
+	go func() { _ = sdk.Watch(t.Context(), []api.Cursor{{Namespace: namespace.ID}}, client.WatchHandler{}) }() // It ends with the test.
+	testcluster.WaitUntil(t, "the device dials only the silent gateway", func() bool { return successiveProbeCount.Load() >= probeCount })
+
+	require.Zero(t, countWatchRequests(t, silent))
+	isSilentReachable.Store(true)
+	testcluster.WaitUntil(t, "the device subscribes at the silent gateway", func() bool { return countWatchRequests(t, silent) > 0 })
 }

@@ -27,6 +27,8 @@ const (
 	HeaderYield = "Tessera-Yield"
 	// HeaderSiteGateways in that response has the URLs of the gateways in the same site, separated by spaces.
 	HeaderSiteGateways = "Tessera-Site-Gateways"
+	// HeaderSilentGateways in the upgrade request says that the device accepts frames of KindSilentGateways.
+	HeaderSilentGateways = "Tessera-Silent-Gateways"
 	// MaxYield is the age until which the requests of a channel yield to those devices.
 	MaxYield = 4 * time.Second
 
@@ -84,6 +86,9 @@ const (
 	KindSharedOutage
 	// KindAnnouncements carries encoded announcements on a subscription with AcceptAnnouncements. It costs no credit.
 	KindAnnouncements
+	// KindSilentGateways has the URLs, separated by spaces, of the only gateways that may have the backends that this one lacks.
+	// They do not answer it, and all others lack the same. It starts as empty, which says nothing. It needs HeaderSilentGateways.
+	KindSilentGateways
 	kindCount
 )
 

@@ -33,6 +33,7 @@ type connection struct {
 	conn                      *websocket.Conn
 	authorization             []string
 	user, host, remoteAddress string
+	acceptsSilentGateways     bool
 
 	// commits is created by the first commit, because most devices only watch.
 	commits     CommitHandler
@@ -49,8 +50,9 @@ type connection struct {
 	requestCount, receivingCount int
 	retries                      retryState
 	lastReceiveTime              time.Duration
-	// lossVersion and sharedOutage are the values that were last sent.
+	// These are the values that were last sent.
 	lossVersion, sharedOutage uint64
+	silentGateways            string
 }
 
 func (c *connection) readFrames() {
@@ -155,6 +157,9 @@ func (c *connection) flushLocked() {
 		if c.server.IsOutageShared.Load() != (c.sharedOutage == 1) {
 			c.sharedOutage ^= 1
 			batch = devicewire.AppendNumber(batch, devicewire.KindSharedOutage, 0, c.sharedOutage)
+		}
+		if urls := c.server.SilentGateways.Load(); c.acceptsSilentGateways && urls != nil && *urls != c.silentGateways {
+			batch, c.silentGateways = devicewire.AppendFrame(batch, devicewire.KindSilentGateways, 0, []byte(*urls)), *urls
 		}
 		batch = c.queue.AppendBatch(batch)
 		if c.releasedCredit > 0 {

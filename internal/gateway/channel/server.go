@@ -66,6 +66,8 @@ type Server struct {
 	LossVersion atomic.Uint64
 	// IsOutageShared does too. It tells the device that another gateway would fail in the same way.
 	IsOutageShared atomic.Bool
+	// SilentGateways does too. It is the payload of devicewire.KindSilentGateways, or nil.
+	SilentGateways atomic.Pointer[string]
 	// SiteGateways is the value of devicewire.HeaderSiteGateways, or nil.
 	SiteGateways atomic.Pointer[string]
 	// GoAwayCount counts the requests to devices to move to another gateway.
@@ -203,6 +205,7 @@ func (s *Server) Accept(writer http.ResponseWriter, request *http.Request, user 
 	accepted := &connection{
 		server: s, openTime: s.readClock(), user: user, authorization: []string{request.Header.Get("Authorization")}, host: request.Host, remoteAddress: offices.GetDeviceAddress(request),
 		group: s.groups[s.acceptedCount.Add(1)%int64(len(s.groups))], credit: devicewire.InitialCredit, streams: map[uint32]*Stream{},
+		acceptsSilentGateways: request.Header.Get(devicewire.HeaderSilentGateways) != "",
 	}
 	if accepted.isYielding() {
 		writer.Header().Set(devicewire.HeaderYield, "1")
