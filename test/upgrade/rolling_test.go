@@ -89,9 +89,7 @@ func (f *fixture) rollMetadataNodes(release string) {
 		f.restartNode(member, release)
 		if index < len(members)-1 {
 			f.runCommands(f.Gateways[index])
-			if f.clusterVersion < api.MarksClusterVersion {
-				f.sendUngatedCommands()
-			}
+			f.sendUngatedCommands()
 			f.runJobs()
 		}
 		if index == 0 { // The node receives snapshots from the other release.
@@ -121,18 +119,24 @@ func (f *fixture) rollCluster(release string) {
 	f.restartNode(gateways[1], release)
 }
 
-// sendUngatedCommands sends a field of version 4 straight to the leader of each shard, as a gateway with a bug would.
+// sendUngatedCommands sends a field of the next cluster version straight to the leader of each shard, as a gateway with a bug would.
 // A leader of this release refuses it. One of the previous release commits it, and then every replica must ignore the field.
 func (f *fixture) sendUngatedCommands() {
 	const methodExecute rpc.Method = 300
 	for shard, namespace := range f.namespaces {
 		file, err := f.owner.WriteFile(f.t.Context(), namespace, fmt.Sprint("ungated-", f.roundCount), 0, nil)
 		require.NoError(f.t, err)
-		mark := &journalpb.Operation{Op: string(api.OpPut), FileId: uint64(file.FileID), BaseRevision: uint64(file.Revision), SupersededRevision: uint64(file.Revision)}
-		encoded, err := (&journalpb.Command{
-			Namespace: uint64(namespace), User: ownerName, IdempotencyId: fmt.Appendf(nil, "%016d", f.roundCount),
-			Action: &journalpb.Command_Commit{Commit: &journalpb.Commit{Operations: []*journalpb.Operation{mark}}},
-		}).MarshalVT()
+		command := &journalpb.Command{Namespace: uint64(namespace), User: ownerName, IdempotencyId: fmt.Appendf(nil, "%016d", f.roundCount)}
+		switch fileID, revision := uint64(file.FileID), uint64(file.Revision); f.clusterVersion + 1 {
+		case 4:
+			mark := &journalpb.Operation{Op: string(api.OpPut), FileId: fileID, BaseRevision: revision, SupersededRevision: revision}
+			command.Action = &journalpb.Command_Commit{Commit: &journalpb.Commit{Operations: []*journalpb.Operation{mark}}}
+		case 5:
+			command.Action = &journalpb.Command_Webdav{Webdav: &journalpb.WebDAVCommand{FileId: fileID, FailedUploadRevision: revision}}
+		default:
+			require.Fail(f.t, "no command has a field of the next version", "cluster version %d", f.clusterVersion)
+		}
+		encoded, err := command.MarshalVT()
 		require.NoError(f.t, err)
 		for _, member := range f.ListNodes(node.RoleMetadata) {
 			var result journalpb.Result
@@ -208,9 +212,7 @@ func TestClusterRollsForwardBackAndForwardUnderLoad(t *testing.T) {
 
 func TestClusterOfTheBaseVersionRollsForwardBackAndForwardUnderLoad(t *testing.T) {
 	t.Parallel()
-	f := startPreviousCluster(t, testcluster.BuildBaseRelease(t), api.BaseClusterVersion)
-	f.rollForwardBackAndForward()
-	require.NotZero(t, f.ungatedRefusalCount)
+	startPreviousCluster(t, testcluster.BuildBaseRelease(t), api.BaseClusterVersion).rollForwardBackAndForward()
 }
 
 func (f *fixture) rollForwardBackAndForward() {
@@ -239,6 +241,7 @@ func (f *fixture) rollForwardBackAndForward() {
 	require.Contains(t, f.RunCLI(f.AdminToken, "cluster", "finalize").Stderr, "storage-0, storage-1, storage-2, storage-3")
 	f.rollNodes(node.RoleStorage, f.currentRelease)
 	f.requireMarkers(f.previousVersion)
+	require.NotZero(t, f.ungatedRefusalCount)
 
 	f.finalizeUpgrade()
 	f.requireMarkers(api.LatestClusterVersion)
