@@ -111,7 +111,7 @@ func (m *Manager) referenceStub(ctx context.Context, file *File, historyKey uint
 		return ErrNeedsHash
 	}
 	version := Version{Content: tree.Content{ID: placeholder.ContentID, Size: placeholder.Size}, FileID: placeholder.FileID}
-	candidates := []Version{version, file.Remote} // Without a revision, the history of the file is searched.
+	candidates := []Version{version, file.Remote, file.Source} // Without a revision, the history of the file is searched.
 	if version.Revision = placeholder.Revision; placeholder.HistoryKey == historyKey {
 		candidates = slices.Insert(candidates, 0, version)
 	}

@@ -88,6 +88,8 @@ type File struct {
 	InheritedPath string
 	// Base and Remote, where they are not zero, may have the bytes of a local file under other block boundaries.
 	Base, Remote Version
+	// Source, unless it is zero, has the content of a stub whose own revision a restore may have lost.
+	Source Version
 	// Original, unless it is zero, is the version of the file OriginalName that a local file may be an encryption of.
 	Original     Version
 	OriginalName string

@@ -160,7 +160,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.jobs = jobs.NewScheduler(jobs.Config{
 		Trees: e.trees, State: e.state, Transfers: e.transfers, Retained: e.retained, Queue: e.queue, Store: e.store, Copies: e.copies, Accesses: e.accesses,
 		Volumes: e.volumes, Usage: e.usage, Holds: e.holds, Logger: config.Logger, Now: config.Now, RunJob: runJob, SettleDelay: config.SettleDelay,
-		OpenFileTimeout: config.OpenFileTimeout, Storage: e.storage, Streams: e.sender, Prefetches: e.prefetcher, Sequences: e.sequences,
+		OpenFileTimeout: config.OpenFileTimeout, Storage: e.storage, Streams: e.sender, Prefetches: e.prefetcher, Sequences: e.sequences, LostChanges: e.lostChanges,
 	})
 	comparer := &classifier.Comparer{Jobs: e.jobs, Logger: config.Logger}
 	e.renames = classifier.NewRenameMatcher(classifier.RenameMatcherConfig{

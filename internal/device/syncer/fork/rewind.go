@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -103,6 +104,7 @@ func (r *Rewind) Apply() (changed []*tree.Node) {
 	for _, listed := range r.changedEntries {
 		changed = append(changed, r.applyEntry(listed))
 	}
+	r.recordSources()
 	r.trees.OnChange = onChange
 	for _, node := range changed {
 		if r.isRecreated(node) {
@@ -111,6 +113,35 @@ func (r *Rewind) Apply() (changed []*tree.Node) {
 		r.trees.MarkChanged(node)
 	}
 	return changed
+}
+
+// recordSources finds the content of each stub with a lost change in the listing. A lost commit may have given it to another file.
+func (r *Rewind) recordSources() {
+	stubIDsByContent := map[block.Hash][]tree.NodeID{}
+	for id := range r.changes.All() {
+		if node := r.trees.FindByID(id); node != nil && node.IsStub() {
+			stubIDsByContent[node.Local.ID] = append(stubIDsByContent[node.Local.ID], id)
+		}
+	}
+	if len(stubIDsByContent) == 0 {
+		return
+	}
+	sources := map[block.Hash]Source{}
+	for node := range r.trees.All() {
+		if node.Kind != localfs.KindFile || node.Remote == nil || stubIDsByContent[node.Remote.ID] == nil {
+			continue
+		}
+		if earlier, isFound := sources[node.Remote.ID]; !isFound || node.FileID < earlier.FileID { // The order of All must not matter.
+			sources[node.Remote.ID] = Source{FileID: node.FileID, Revision: node.Revision}
+		}
+	}
+	for contentID, source := range sources {
+		for _, id := range stubIDsByContent[contentID] {
+			change, _ := r.changes.FindRecord(id)
+			change.Source = source
+			r.changes.SetRecord(id, change)
+		}
+	}
 }
 
 // detachNode makes a local entry that the listing lacks a new one.

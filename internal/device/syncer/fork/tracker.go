@@ -54,12 +54,20 @@ type LostChange struct {
 	IsPurged bool `json:"purged,omitempty"`
 	// Mark is the supersession mark that the lost save had, or that it needs in the new history. Without it, the resubmission would replace that revision silently.
 	Mark Mark `json:"mark,omitzero"`
+	// Source has the content of a stub in the new history, which may lack the revision that the stub names.
+	Source Source `json:"source,omitzero"`
 	// Revert is the only field that is kept while the node is in sync.
 	Revert Revert `json:"revert,omitzero"`
 }
 
 // Mark names a superseded revision of the new history.
 type Mark struct {
+	FileID   api.FileID `json:"file_id"`
+	Revision api.Seq    `json:"revision"`
+}
+
+// Source names a revision of the listing at the fork.
+type Source struct {
 	FileID   api.FileID `json:"file_id"`
 	Revision api.Seq    `json:"revision"`
 }
@@ -174,6 +182,12 @@ func (t *Tracker) FindMark(nodes ...*tree.Node) Mark {
 		}
 	}
 	return Mark{}
+}
+
+// FindSource returns LostChange.Source of node, or the zero value.
+func (t *Tracker) FindSource(node *tree.Node) Source {
+	change, _ := t.changes.FindRecord(node.ID)
+	return change.Source
 }
 
 // TransferChange runs before target gets the local entry of source.

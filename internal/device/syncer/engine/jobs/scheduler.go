@@ -22,6 +22,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/streaming"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
+	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -41,6 +42,7 @@ type Config struct {
 	Accesses        *access.Log
 	Volumes         *volumes.Table
 	Storage         *storage.Policy
+	LostChanges     *fork.Tracker
 	Logger          *slog.Logger
 	Now             func() time.Time
 	RunJob          inbox.JobRunner

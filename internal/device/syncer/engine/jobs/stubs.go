@@ -22,6 +22,9 @@ const stubDirectoryCount = 64
 func (s *Scheduler) describeStub(kind Kind, node *tree.Node, file *transfer.File) *transfer.File {
 	if kind != Download {
 		file.IsStub = node.IsStub()
+		if source := s.LostChanges.FindSource(node); file.IsStub && source.FileID != 0 {
+			file.Source = transfer.Version{Content: node.Local.Content, FileID: source.FileID, Revision: source.Revision}
+		}
 	} else if file.IsStub = !s.Storage.NeedsContent(node); file.IsStub {
 		// No download resumes from the bytes of a stub.
 		file.Path = fmt.Sprintf("%s/stubs-%d/%s", path.Dir(file.Path), node.ID/maxFilesPerBatch%stubDirectoryCount, path.Base(file.Path))
