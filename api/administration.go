@@ -14,11 +14,15 @@ type NamespaceSummary struct {
 	Name string      `json:"name"`
 	Seq  Seq         `json:"seq"`
 	// ChangedAt is the time of the last journal entry.
-	ChangedAt   time.Time `json:"changed_at,omitzero"`
-	MemberCount int       `json:"member_count"`
-	// Owners has at most three owners.
-	Owners     []string `json:"owners"`
-	IsArchived bool     `json:"archived"`
+	ChangedAt time.Time `json:"changed_at,omitzero"`
+	// MemberCount counts the users with a membership of their own, and each of Groups once.
+	MemberCount int `json:"member_count"`
+	// Owners has at most three users, and DisabledOwners those of them who cannot sign in.
+	Owners         []string `json:"owners"`
+	DisabledOwners []string `json:"disabled_owners,omitempty"`
+	// Groups is ordered by name.
+	Groups     []GroupMember `json:"groups,omitempty"`
+	IsArchived bool          `json:"archived"`
 	// IsHome reports that the namespace belongs to the user whose name it has.
 	IsHome bool `json:"home,omitempty"`
 	// QuotaBytes is 0 without a quota.

@@ -80,6 +80,8 @@ type GroupMember struct {
 	Role Role    `json:"role"`
 	// ExpiresAt is present if the membership expires.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// MemberCount is the size of the group, in a NamespaceSummary.
+	MemberCount int `json:"member_count,omitempty"`
 }
 
 // ValidateGroupName checks the name of a group. Unlike a user's, it may have slashes, because no URL path contains it.

@@ -98,6 +98,8 @@ type Member struct {
 	Role Role   `json:"role"`
 	// ExpiresAt is present if the membership expires.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// IsDisabled marks, in a list, a user who cannot sign in.
+	IsDisabled bool `json:"disabled,omitempty"`
 }
 
 // MemberList holds every member of a namespace, ordered by user.

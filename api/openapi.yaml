@@ -3625,8 +3625,10 @@ components:
         name: {type: string}
         seq: {$ref: "#/components/schemas/Seq"}
         changed_at: {type: string, format: date-time, description: The time of the last journal entry.}
-        member_count: {type: integer}
-        owners: {type: array, description: At most three owners., items: {type: string}}
+        member_count: {type: integer, description: "The users with a membership of their own, and each of `groups` once."}
+        owners: {type: array, description: At most three users., items: {type: string}}
+        disabled_owners: {type: array, description: Those of `owners` who cannot sign in., items: {type: string}}
+        groups: {type: array, description: Ordered by name., items: {$ref: "#/components/schemas/GroupMember"}}
         archived: {type: boolean}
         home: {type: boolean, description: The namespace belongs to the user whose name it has.}
         quota_bytes: {type: integer, format: int64, description: 0 without a quota.}
@@ -3709,11 +3711,13 @@ components:
         user: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         expires_at: {type: string, format: date-time, description: Present if the membership expires.}
+        disabled: {type: boolean, description: "In a list, the user cannot sign in."}
     GroupMember:
       description: The role that every user of a group has in a namespace.
       type: object
       required: [id, name, role]
       properties:
+        member_count: {type: integer, description: "In a summary, the size of the group."}
         id: {$ref: "#/components/schemas/GroupID"}
         name: {type: string}
         role: {$ref: "#/components/schemas/Role"}

@@ -61,9 +61,40 @@ func printAllNamespaces(command *cobra.Command, sdk *client.Client, query client
 	return printReport(page.Namespaces, func(output io.Writer) {
 		writeRow(output, "ID", "OWNERS", "MEMBERS", "SEQ", "QUOTA", "NAME")
 		for _, summary := range page.Namespaces {
-			writeRow(output, summary.ID, strings.Join(summary.Owners, ","), summary.MemberCount, summary.Seq, formatQuota(summary), summary.Name+formatArchiveNote(summary.IsArchived))
+			writeRow(output, summary.ID, formatOwners(summary), formatMemberCounts(summary), summary.Seq, formatQuota(summary), summary.Name+formatArchiveNote(summary.IsArchived))
 		}
 	})
+}
+
+func formatOwners(summary api.NamespaceSummary) string {
+	var owners []string
+	for _, user := range summary.Owners {
+		owners = append(owners, user+formatDisabledNote(slices.Contains(summary.DisabledOwners, user)))
+	}
+	for _, group := range summary.Groups {
+		if group.Role == api.RoleOwner {
+			owners = append(owners, group.Name+" (group)")
+		}
+	}
+	return strings.Join(owners, ",")
+}
+
+func formatMemberCounts(summary api.NamespaceSummary) string {
+	if len(summary.Groups) == 0 {
+		return fmt.Sprint(summary.MemberCount)
+	}
+	groupMemberCount := 0
+	for _, group := range summary.Groups {
+		groupMemberCount += group.MemberCount
+	}
+	return fmt.Sprintf("%d, and %d in groups", summary.MemberCount-len(summary.Groups), groupMemberCount)
+}
+
+func formatDisabledNote(isDisabled bool) string {
+	if isDisabled {
+		return " (disabled)"
+	}
+	return ""
 }
 
 func formatArchiveNote(isArchived bool) string {

@@ -175,7 +175,7 @@ func printMembers(command *cobra.Command, target remote, _ []string) error {
 			if row.Group != "" {
 				row.User = row.Group + " (group)"
 			}
-			writeRow(output, row.User, string(row.Role)+describeExpiry(row.ExpiresAt))
+			writeRow(output, row.User+formatDisabledNote(row.IsDisabled), string(row.Role)+describeExpiry(row.ExpiresAt))
 		}
 	})
 }

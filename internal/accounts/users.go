@@ -114,6 +114,12 @@ func (c *Client) GetUser(ctx context.Context, name string) (*User, error) {
 	return findOrRefresh(ctx, c, c.cache.findUser, name, ErrUserNotFound)
 }
 
+// IsUserDisabled reads only the cache. Gateways only.
+func (c *Client) IsUserDisabled(name string) bool {
+	user, _ := c.cache.findUser(name)
+	return user.GetIsDisabled()
+}
+
 // ListUsers returns every user, ordered by name. Gateways only.
 func (c *Client) ListUsers(ctx context.Context) ([]*User, error) {
 	if _, err := c.control.Refresh(ctx); err != nil {

@@ -29,6 +29,7 @@ func TestPagesStateTheTruth(t *testing.T) {
 		{"a small quota can be saved again", fixture.testSmallQuota},
 		{"the audit log is searched by words and project names", fixture.testAuditSearch},
 		{"a gateway that is down is shown", fixture.testGatewayHealth},
+		{"the lists show disabled owners and groups", fixture.testOwnersInLists},
 		{"an ended session is not listed", fixture.testEndedSessionListing},
 	} {
 		t.Run(step.name, func(subtest *testing.T) {
@@ -165,4 +166,27 @@ func (f fixture) testEndedSessionListing(p project) {
 		require.Len(p.t, devices, 1)
 		require.Equal(p.t, "laptop", devices[0].Name)
 	}
+}
+
+func (f fixture) testOwnersInLists(p project) {
+	leaver := f.CreateDevice("leaver", "laptop")
+	namespace := f.CreateNamespace(leaver.Client, "Orphaned")
+	f.CreateDevice("producer-1", "laptop")
+	f.CreateDevice("producer-2", "laptop")
+	f.runAdministratorCommand(p.t, "group", "create", "Orphan producers")
+	f.runAdministratorCommand(p.t, "group", "add", "Orphan producers", "producer-1", "producer-2")
+	f.runAdministratorCommand(p.t, "share", "Orphaned", "--group", "Orphan producers", "--role", "owner")
+	_, err := f.Admin.UpdateUser(p.t.Context(), "leaver", api.UpdateUserRequest{IsDisabled: new(true)})
+	require.NoError(p.t, err)
+
+	administrator := openPage(p.t, f.Gateways[0])
+	administrator.submitField("credential", f.AdminToken)
+	administrator.activateControl("All namespaces")
+	administrator.waitForText("leaver (disabled), Orphan producers (group)")
+	administrator.waitForText("1, and 2 in groups")
+	administrator.openRoute("namespaces/" + namespace.String())
+	administrator.waitUntil("[...document.querySelectorAll('tr')].some((row) => /leaver.*Disabled.*Owner/.test(row.textContent))")
+
+	require.Regexp(p.t, `leaver \(disabled\),Orphan producers \(group\) +1, and 2 in groups`, f.RunCLI(f.AdminToken, "namespace", "list", "--all").Stdout)
+	require.Regexp(p.t, `leaver \(disabled\) +owner`, f.RunCLI(f.AdminToken, "namespace", "members", "Orphaned").Stdout)
 }

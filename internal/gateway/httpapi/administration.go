@@ -34,11 +34,32 @@ func (h namespaceEndpoints) listAllNamespaces(ctx context.Context, call *call) e
 			return err
 		}
 	}
-	return call.writeResult(h.shards.ListAllNamespaces(ctx, filter, shard.Pagination{Limit: limit, Token: call.query.Get("page_token")}))
+	page, err := h.shards.ListAllNamespaces(ctx, filter, shard.Pagination{Limit: limit, Token: call.query.Get("page_token")})
+	for index := 0; index < len(page.Namespaces) && err == nil; index++ {
+		err = h.addAccountDetails(ctx, &page.Namespaces[index])
+	}
+	return call.writeResult(page, err)
 }
 
 func (h namespaceEndpoints) getSummary(ctx context.Context, call *call) error {
-	return call.writeResult(h.shards.GetSummary(ctx, call.scope))
+	summary, err := h.shards.GetSummary(ctx, call.scope)
+	if err == nil {
+		err = h.addAccountDetails(ctx, &summary)
+	}
+	return call.writeResult(summary, err)
+}
+
+// addAccountDetails adds to summary what only the control group knows of its owners and groups.
+func (h namespaceEndpoints) addAccountDetails(ctx context.Context, summary *api.NamespaceSummary) (err error) {
+	for _, owner := range summary.Owners {
+		if h.accounts.IsUserDisabled(owner) {
+			summary.DisabledOwners = append(summary.DisabledOwners, owner)
+		}
+	}
+	userCount := summary.MemberCount - len(summary.Groups)
+	summary.Groups, err = h.nameGroupMembers(ctx, summary.Groups, true)
+	summary.MemberCount = userCount + len(summary.Groups) // Deleted groups are omitted.
+	return err
 }
 
 func (h namespaceEndpoints) updateNamespace(ctx context.Context, call *call) error {

@@ -18,7 +18,7 @@ func init() {
 }
 
 // nameGroupMembers returns those of members whose groups exist, with their names and in the order of those.
-func (h namespaceEndpoints) nameGroupMembers(ctx context.Context, members []api.GroupMember) (named []api.GroupMember, err error) {
+func (h namespaceEndpoints) nameGroupMembers(ctx context.Context, members []api.GroupMember, includesSizes bool) (named []api.GroupMember, err error) {
 	for _, member := range members {
 		group, err := h.accounts.GetGroup(ctx, member.ID)
 		if api.GetCode(err) == api.CodeNotFound {
@@ -26,7 +26,9 @@ func (h namespaceEndpoints) nameGroupMembers(ctx context.Context, members []api.
 		} else if err != nil {
 			return nil, err
 		}
-		member.Name = group.Name
+		if member.Name = group.Name; includesSizes {
+			member.MemberCount = int(group.MemberCount)
+		}
 		named = append(named, member)
 	}
 	slices.SortFunc(named, func(x, y api.GroupMember) int { return cmp.Compare(x.Name, y.Name) })

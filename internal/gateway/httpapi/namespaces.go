@@ -101,7 +101,10 @@ func (h namespaceEndpoints) getNamespace(ctx context.Context, call *call) error 
 func (h namespaceEndpoints) listMembers(ctx context.Context, call *call) error {
 	list, err := h.shards.ListMembersAndGroups(ctx, call.scope)
 	if err == nil {
-		list.Groups, err = h.nameGroupMembers(ctx, list.Groups)
+		list.Groups, err = h.nameGroupMembers(ctx, list.Groups, false)
+	}
+	for index, member := range list.Members {
+		list.Members[index].IsDisabled = h.accounts.IsUserDisabled(member.User)
 	}
 	return call.writeResult(list, err)
 }

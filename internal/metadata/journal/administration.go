@@ -12,11 +12,10 @@ import (
 // role only for those listed here, none of which reads or writes the content of a file.
 
 const (
-	// maxExaminedHeads bounds one answer to LIST_ALL_NAMESPACES.
-	maxExaminedHeads = 1 << 15
-	// A summary has the first maxListedOwners owners among the first maxExaminedMembers members.
-	maxListedOwners    = 3
-	maxExaminedMembers = 1024
+	// One answer to LIST_ALL_NAMESPACES starts no summary once it has examined maxExaminedRecords heads and members.
+	maxExaminedRecords = 1 << 15
+	// A summary has the first maxListedOwners users who are owners.
+	maxListedOwners = 3
 )
 
 func isAdministrativeCommand(command *journalpb.Command) bool {
@@ -44,7 +43,8 @@ func (v *view) authorizeQuery(query *journalpb.Query) *refusal {
 func (v *view) answerAdministrationQuery(query *journalpb.Query, answer *journalpb.Answer) *refusal {
 	switch query.Type {
 	case journalpb.Query_GET_SUMMARY:
-		answer.Summaries = append(answer.Summaries, v.getSummary())
+		summary, _ := v.getSummary()
+		answer.Summaries = append(answer.Summaries, summary)
 	case journalpb.Query_SCAN_BLOCKS:
 		answer.BlockScan = v.scanBlocks(query.ScanPosition, maxReportedScanCost)
 	case journalpb.Query_LIST_SUPERSEDED:
@@ -92,21 +92,25 @@ func (t *transaction) updateNamespace(update *journalpb.UpdateNamespace) *refusa
 	return nil
 }
 
-func (v *view) getSummary() *journalpb.NamespaceSummary {
-	summary := &journalpb.NamespaceSummary{
+// getSummary also returns the number of members that it has examined.
+func (v *view) getSummary() (summary *journalpb.NamespaceSummary, examinedCount int) {
+	summary = &journalpb.NamespaceSummary{
 		Namespace: v.namespace, Name: v.head.Name, Seq: v.head.Seq, TimeUnixNano: v.head.TimeUnixNano,
-		MemberCount: v.head.MemberCount, IsArchived: v.head.IsArchived, Accounting: v.head.Accounting,
+		MemberCount: v.head.MemberCount, IsArchived: v.head.IsArchived, Accounting: v.head.Accounting, GroupIds: v.listGroupIDs(),
 	}
-	prefix, examinedCount := newKey(prefixMember, v.namespace), 0
-	for key := range scanPrefix(v.state, prefix) {
-		if user := string(key[len(prefix):]); v.getRole(user) == api.RoleOwner && !isGroupPrincipal(user) {
-			summary.Owners = append(summary.Owners, user)
+	for _, id := range summary.GroupIds {
+		summary.GroupRoles = append(summary.GroupRoles, string(v.getRole(FormatGroupPrincipal(api.GroupID(id)))))
+	}
+	prefix := newKey(prefixMember, v.namespace)
+	for key, value := range scanPrefix(v.state, prefix) {
+		if user := key[len(prefix):]; decodeMember(value).role == api.RoleOwner && !isGroupPrincipal(string(user)) {
+			summary.Owners = append(summary.Owners, string(user))
 		}
-		if examinedCount++; examinedCount == maxExaminedMembers || len(summary.Owners) == min(maxListedOwners, int(v.head.OwnerCount)) {
+		if examinedCount++; len(summary.Owners) == min(maxListedOwners, int(v.head.OwnerCount)) {
 			break
 		}
 	}
-	return summary
+	return summary, examinedCount + len(summary.GroupIds)
 }
 
 // listAllNamespaces adds the matching namespaces from the ID query.Namespace on, in the order of IDs.
@@ -116,14 +120,15 @@ func listAllNamespaces(state *writeBuffer, query *journalpb.Query, answer *journ
 	searchedID, parseError := api.ParseNamespaceID(query.Path)
 	for key, head := range decodeRecords[journalpb.Head](state.Scan(newKey(prefixHead, query.Namespace), kv.PrefixEnd(newKey(prefixHead)))) {
 		_, namespace := cutLastInteger(key)
-		if examinedCount++; examinedCount > maxExaminedHeads || len(answer.Summaries) == limit {
+		if examinedCount++; examinedCount > maxExaminedRecords || len(answer.Summaries) == limit {
 			answer.HasMore, answer.Seq = true, namespace
 			return
 		}
 		current := view{state: state, namespace: namespace, head: head, nowUnixNano: query.ArrivalUnixNano, caller: query.Caller}
 		hasText := text == "" || strings.Contains(api.FoldName(head.Name), text) || parseError == nil && uint64(searchedID) == namespace
 		if hasText && (query.Member == "" || current.getCallerRole(query.Member) != "") {
-			answer.Summaries = append(answer.Summaries, current.getSummary())
+			summary, memberCount := current.getSummary()
+			answer.Summaries, examinedCount = append(answer.Summaries, summary), examinedCount+memberCount
 		}
 	}
 }

@@ -174,6 +174,20 @@ func TestListOfAllNamespacesHasEachMatchOnce(t *testing.T) {
 	}
 }
 
+func TestSummaryHasAnOwnerWhoFollowsThousandsOfMembers(t *testing.T) {
+	client, scope := shardtest.NewClient(1, time.Now), shard.Scope{Namespace: 1, User: "zoe"}
+	_, err := client.CreateNamespace(t.Context(), scope, "campaign")
+	require.NoError(t, err)
+	for index := range 2000 {
+		change := shard.MemberChange{Principal: fmt.Sprint("editor", index), Request: api.SetMemberRequest{Role: new(api.RoleEditor)}, Now: time.Now()}
+		_, err = client.ChangeMember(t.Context(), scope, change)
+		require.NoError(t, err)
+	}
+	page, err := client.ListAllNamespaces(t.Context(), shard.NamespaceFilter{}, shard.Pagination{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"zoe"}, page.Namespaces[0].Owners)
+}
+
 func TestReplayOfASupersededPurgeErasesOnlyTheSameSupersededVersions(t *testing.T) {
 	// saveVersions saves "a" and "b" at seqs 1 and 2, and overwrites them at the next overwriteCount seqs.
 	saveVersions := func(startDelay time.Duration, overwriteCount int) *fixture {

@@ -19,6 +19,8 @@ const (
 	maxParallelShardQueries = 16
 	// minSummariesPerShard is added to a shard's share of a page, so that one round usually fills the page.
 	minSummariesPerShard = 16
+	// A page ends early once its summaries have maxGroupsPerPage groups.
+	maxGroupsPerPage = 10_000
 )
 
 func (c *Client) checkAdministrationVersion(feature string) error {
@@ -29,6 +31,13 @@ func decodeSummary(compact *journalpb.NamespaceSummary) api.NamespaceSummary {
 	summary := api.NamespaceSummary{
 		ID: api.NamespaceID(compact.Namespace), Name: compact.Name, Seq: api.Seq(compact.Seq), MemberCount: int(compact.MemberCount),
 		Owners: append([]string{}, compact.Owners...), IsArchived: compact.IsArchived, QuotaBytes: compact.Accounting.GetQuotaBytes(),
+	}
+	for index, role := range compact.GroupRoles {
+		if role == "" { // The membership has expired.
+			summary.MemberCount--
+		} else {
+			summary.Groups = append(summary.Groups, api.GroupMember{ID: api.GroupID(compact.GroupIds[index]), Role: api.Role(role)})
+		}
 	}
 	summary.IsHome = api.DeriveHomeNamespaceID(summary.Name) == summary.ID
 	if compact.TimeUnixNano != 0 {
@@ -68,7 +77,7 @@ func (c *Client) ListAllNamespaces(ctx context.Context, filter NamespaceFilter, 
 		return page, api.NewProblem(api.CodeInvalidRequest, "page_token is not the next_page_token of a list of namespaces")
 	}
 	limit, hasMore := cmp.Or(pagination.Limit, api.DefaultListLimit), true
-	for hasMore && len(page.Namespaces) < limit {
+	for groupCount := 0; hasMore && len(page.Namespaces) < limit && groupCount < maxGroupsPerPage; {
 		firstID := nextID
 		var summaries []*journalpb.NamespaceSummary
 		err := c.CoverShards(ctx, func(ctx context.Context, routes routing.Table) (err error) {
@@ -78,7 +87,9 @@ func (c *Client) ListAllNamespaces(ctx context.Context, filter NamespaceFilter, 
 		if err != nil {
 			return page, err
 		}
-		page.Namespaces = append(page.Namespaces, convertAll(summaries, decodeSummary)...)
+		for _, summary := range summaries {
+			page.Namespaces, groupCount = append(page.Namespaces, decodeSummary(summary)), groupCount+len(summary.GroupIds)
+		}
 	}
 	if len(page.Namespaces) > limit {
 		page.Namespaces, nextID, hasMore = page.Namespaces[:limit], uint64(page.Namespaces[limit].ID), true

@@ -21,6 +21,16 @@ async function listNamespaces(count, filter) {
   return {items: hasMore ? items : items.sort((left, right) => compareNames(left.name, right.name)), hasMore};
 }
 
+const formatOwners = ({owners, disabled_owners = [], groups = []}) => [
+  ...owners.map((user) => disabled_owners.includes(user) ? `${user} (disabled)` : user),
+  ...groups.filter(({role}) => role === 'owner').map(({name}) => `${name} (group)`),
+].join(', ');
+
+function formatMemberCounts({member_count, groups = []}) {
+  const groupMemberCount = groups.reduce((sum, group) => sum + (group.member_count ?? 0), 0);
+  return (member_count - groups.length).toLocaleString() + (groups.length ? `, and ${groupMemberCount.toLocaleString()} in groups` : '');
+}
+
 function createListView(member) {
   const filter = createListFilter('Search by name or ID', () => table.refresh());
   const table = createTable({
@@ -30,8 +40,8 @@ function createListView(member) {
     getID: (summary) => summary.id,
     renderCells: (summary) => [
       createRow(createElement('a.name', {href: `#/namespaces/${summary.id}`}, createElement('bdi', {}, summary.name)), summary.archived && createBadge('Archived', 'warning')),
-      summary.owners.join(', '),
-      summary.member_count,
+      formatOwners(summary),
+      formatMemberCounts(summary),
       formatTime(summary.changed_at),
       summary.quota_bytes > 0 && `${formatSize(summary.stored_bytes)} of ${formatSize(summary.quota_bytes)}`,
     ],

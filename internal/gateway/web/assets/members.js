@@ -33,6 +33,11 @@ function warnOfGroupAccess(member, userGroups) {
   ], 'persistent');
 }
 
+function renderName(member) {
+  if (!member.user) return createRow(createGroupLink(member), createBadge('Group'));
+  return member.disabled ? createRow(member.user, createBadge('Disabled', 'warning')) : member.user;
+}
+
 /** The empty value keeps the expiry of member. */
 function createExpiryField(member) {
   const options = LIFETIME_DAYS.map((days) => [String(days * SECONDS_PER_DAY), days === 1 ? 'After 1 day' : `After ${days} days`]);
@@ -86,7 +91,7 @@ export function createMembersView({namespace}) {
     load: async () => ({items: await listMembers()}),
     getID: getMemberPath,
     renderCells: (member) => [
-      member.user ?? createRow(createGroupLink(member), createBadge('Group')),
+      renderName(member),
       describeRole(member),
       isOwner && createRow(createButton('Change role', () => openChangeForm(member)), createButton('Remove', () => confirmRemoval(member), 'danger')),
     ],

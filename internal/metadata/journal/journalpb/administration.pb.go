@@ -306,15 +306,18 @@ func (x *BlockScan) GetNextPosition() *BlockScanPosition {
 
 // NamespaceSummary is what an administrator sees of a namespace.
 type NamespaceSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
-	TimeUnixNano  int64                  `protobuf:"fixed64,4,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"`
-	MemberCount   uint32                 `protobuf:"varint,5,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	Owners        []string               `protobuf:"bytes,6,rep,name=owners,proto3" json:"owners,omitempty"`
-	IsArchived    bool                   `protobuf:"varint,7,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
-	Accounting    *Accounting            `protobuf:"bytes,8,opt,name=accounting,proto3" json:"accounting,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Namespace    uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Name         string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Seq          uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	TimeUnixNano int64                  `protobuf:"fixed64,4,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"`
+	MemberCount  uint32                 `protobuf:"varint,5,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Owners       []string               `protobuf:"bytes,6,rep,name=owners,proto3" json:"owners,omitempty"`
+	IsArchived   bool                   `protobuf:"varint,7,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	Accounting   *Accounting            `protobuf:"bytes,8,opt,name=accounting,proto3" json:"accounting,omitempty"`
+	// member_count includes these. Version 4 reports no group.
+	GroupIds      []uint64 `protobuf:"varint,9,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	GroupRoles    []string `protobuf:"bytes,10,rep,name=group_roles,json=groupRoles,proto3" json:"group_roles,omitempty"` // By the index of group_ids.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +404,20 @@ func (x *NamespaceSummary) GetIsArchived() bool {
 func (x *NamespaceSummary) GetAccounting() *Accounting {
 	if x != nil {
 		return x.Accounting
+	}
+	return nil
+}
+
+func (x *NamespaceSummary) GetGroupIds() []uint64 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *NamespaceSummary) GetGroupRoles() []string {
+	if x != nil {
+		return x.GroupRoles
 	}
 	return nil
 }
@@ -551,7 +568,7 @@ const file_internal_metadata_journal_journalpb_administration_proto_rawDesc = ""
 	"\fother_blocks\x18\x02 \x01(\fR\votherBlocks\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x03 \x01(\x04R\tfileCount\x12J\n" +
-	"\rnext_position\x18\x04 \x01(\v2%.tessera.journal.v1.BlockScanPositionR\fnextPosition\"\x98\x02\n" +
+	"\rnext_position\x18\x04 \x01(\v2%.tessera.journal.v1.BlockScanPositionR\fnextPosition\"\xd6\x02\n" +
 	"\x10NamespaceSummary\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -563,7 +580,11 @@ const file_internal_metadata_journal_journalpb_administration_proto_rawDesc = ""
 	"isArchived\x12>\n" +
 	"\n" +
 	"accounting\x18\b \x01(\v2\x1e.tessera.journal.v1.AccountingR\n" +
-	"accounting\"g\n" +
+	"accounting\x12\x1b\n" +
+	"\tgroup_ids\x18\t \x03(\x04R\bgroupIds\x12\x1f\n" +
+	"\vgroup_roles\x18\n" +
+	" \x03(\tR\n" +
+	"groupRoles\"g\n" +
 	"\x11SupersededVersion\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
