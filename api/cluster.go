@@ -223,7 +223,7 @@ type ForceRecoverRequest struct {
 	Force bool `json:"force,omitempty"`
 	// AssumeStopped confirms that the absent metadata nodes are stopped, where the network does not show it.
 	AssumeStopped bool `json:"assume_stopped,omitempty"`
-	// DiscardSplits accepts the loss of the commits of reachable groups whose split the surviving control replicas lack.
+	// DiscardSplits accepts the loss of the commits of reachable groups whose split the surviving control replicas lack, if the recovery cannot adopt them.
 	DiscardSplits bool `json:"discard_splits,omitempty"`
 }
 

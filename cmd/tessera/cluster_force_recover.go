@@ -27,9 +27,8 @@ func init() {
 Commits that only the absent metadata nodes hold are lost, so first try to start the
 nodes that "cluster status" waits for. Make sure that the absent nodes are stopped.
 The command refuses while one of them is running, or may be serving behind a partition.
-If the survivors precede a shard's split, the commits of the new shard are lost too,
-even if its nodes are healthy. The command names such shards and refuses without
---discard-splits.
+A shard with a survivor keeps its commits even if the other survivors precede its split.
+If the command cannot adopt such a shard, it fails without --discard-splits.
 The history ID changes, which makes devices resubmit what the cluster lacks, and
 garbage collection is suspended until gc.suspended is set to false.`,
 		Args: cobra.NoArgs,
@@ -58,7 +57,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 	command.Flags().BoolVar(&options.AcceptDataLoss, "yes", false, "confirm that commits may be lost")
 	command.Flags().BoolVar(&options.Force, "force", false, "change the history ID even if every group has a leader")
 	command.Flags().BoolVar(&options.AssumeStopped, "assume-stopped", false, "confirm that the absent metadata nodes are stopped, where the network does not show it")
-	command.Flags().BoolVar(&options.DiscardSplits, "discard-splits", false, "accept the loss of the commits of healthy shards whose split the survivors lack")
+	command.Flags().BoolVar(&options.DiscardSplits, "discard-splits", false, "accept the loss of the commits of shards whose split the survivors lack, and that the recovery cannot adopt")
 	access.addFlags(command)
 	clusterCommand.AddCommand(command)
 }

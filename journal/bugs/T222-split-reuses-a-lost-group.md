@@ -4,4 +4,9 @@ The only survivor of a forced recovery had a disk from before a split, so neithe
 
 Fixed. The coordinator counts the groups every 5 s, and starts no split, until each metadata node that is not removed has answered in the new history. `TestSplitAfterAForcedRecoveryAvoidsTheGroupOfReturningNodes` covers it.
 
-A node that joined in the lost part of the history is not in the map, so nothing waits for it. The collision then needs a child whose voters are all such nodes, and a split before any of them returns.
+## Nodes that joined in the lost history
+
+- **Found by** reading the first fix. Such a node is not in the map, so nothing waited for it. The script T222 shows the next split with the lost group's ID.
+- **Fix.** Every node that answers before a forced recovery reports the shard count of its cached map, and the new history has at least that many groups. A storage node stores the count in `map-floor.json`, so a restart of all nodes does not lose it.
+- **Test.** `TestForcedRecoveryReservesTheIDOfALostGroup`.
+- **Cost.** Each storage node writes one small file for each split. The count is lost only if no reachable node had received the split's map.

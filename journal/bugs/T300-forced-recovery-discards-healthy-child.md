@@ -17,3 +17,16 @@ The design was this. Between the recovery of the control group and the change of
 Reading also showed a third gap of the refusal: its survey starts from the coordinating node's cached map, which may have the split although no surviving replica does.
 
 **A later attempt.** The adoption of a healthy child by the recovery was written, but the set-up of its test timed out on an overloaded machine, so the code never ran and was not kept. By reading, the refusal also misses a split if the coordinating node has cached a later map than the survivors.
+
+## The fix: the recovery adopts the child
+
+- **Mechanism.** After the control group is back, the coordinator reads its map without a cache. It recovers the unrouted groups that have lost their quorum, and asks each unrouted group for its origin and one namespace, whose route gives the parent.
+  The splits travel in the update that starts the new history. Only then are the parents recovered, and they apply the cuts as for any route that they lack. Every step uses replicated state, so an interrupted run can be repeated.
+- **Which child is adopted.** One that is active, if its parent has the cut, or has lost its quorum and took part in no forced recovery after the history of the cut. Otherwise the parent has served the range since, and its state is the later one.
+  The survivors report their recovery epoch and the history that they have applied in it. If they have applied none, the latest history that any node has seen stands for it.
+- **A wrong guess.** The first rule compared the cut with the history of the recovered map. It adopted nothing, because the control leader starts a new history by itself in its first entry after a recovery.
+- **A child that is recovered early** must not serve a truncated journal under its former history ID, so a child never records the same ID in two recovery epochs.
+- **Tests.** `TestForcedRecoveryAdoptsAChildWhoseSplitTheSurvivorsLack` replaces the test of the refusal, and reads the child's file without `--discard-splits`. `TestAdoptionListsOnlyTheChildrenThatNoParentHasReplaced` covers the rule.
+  The script T300 has a child with one survivor, with a quorum, and after a restart of every node.
+- **Cost.** A recovery with unrouted groups recovers them one at a time before the routed ones. While a metadata node runs the release of version 4, the refusal above applies instead.
+- **By reading.** If two lost children from different histories have the same namespace, the earlier one is adopted. That needs survivors whose disks precede an earlier forced recovery.

@@ -2,18 +2,23 @@ package resharding_test
 
 import (
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
-// One voter of the control group and one of the parent return with disks from before the split, while voters of the child keep running.
-func TestForcedRecoveryNamesAHealthyChildBeforeItDiscardsIt(t *testing.T) {
+// One voter of the control group and one of the parent return with disks from before the split, while a voter of the child keeps running.
+func TestForcedRecoveryAdoptsAChildWhoseSplitTheSurvivorsLack(t *testing.T) {
 	t.Parallel()
 	c, ctx := testcluster.Start(t, localcluster.Options{ShardCount: 1, StorageNodeCount: 3, MetadataNodeCount: 7, VoterCount: 3, PartitionCount: 8}), t.Context()
 	alice := c.CreateDevice("alice", "laptop")
@@ -39,6 +44,17 @@ func TestForcedRecoveryNamesAHealthyChildBeforeItDiscardsIt(t *testing.T) {
 	_, err = alice.WriteFile(ctx, namespace, "file", 0, generateContent(namespace, 1))
 	require.NoError(t, err)
 	c.WaitUntilHealthy()
+	pool, err := c.NewPool()
+	require.NoError(t, err)
+	defer pool.Close()
+	testcluster.WaitUntil(t, "a voter that will survive has applied the commits of the child", func() bool {
+		survey := clusterstatus.RunSurvey(ctx, pool, []string{voters[0].Address})
+		_, leader := survey.FindLeader(2)
+		return leader != nil && slices.ContainsFunc(survey.Hosts, func(host *controlpb.HostStatus) bool {
+			replica := clusterstatus.FindReplica(host, 2)
+			return !slices.Contains(voters, c.FindNode(host.NodeId)) && replica.GetIsVoting() && replica.AppliedIndex >= leader.AppliedIndex
+		})
+	})
 
 	require.NoError(t, localcluster.ForEachNode(voters, (*localcluster.Node).Kill))
 	for survivor, imageDirectory := range imageDirectories {
@@ -46,14 +62,47 @@ func TestForcedRecoveryNamesAHealthyChildBeforeItDiscardsIt(t *testing.T) {
 		require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(imageDirectory)))
 		require.NoError(t, survivor.Start())
 	}
-	testcluster.WaitUntil(t, "the forced recovery names the child", func() bool {
-		result := c.RunCLI(c.AdminToken, "cluster", "force-recover", "--yes")
-		require.NotZero(t, result.ExitCode, result.Stdout)
-		return strings.Contains(result.Stderr, "groups [2] are on reachable nodes")
-	})
-	testcluster.WaitUntil(t, "the forced recovery succeeds", func() bool {
-		return c.RunCLI(c.AdminToken, "cluster", "force-recover", "--yes", "--discard-splits").ExitCode == 0
-	})
+	testcluster.WaitUntil(t, "the forced recovery succeeds", func() bool { return c.RunCLI(c.AdminToken, "cluster", "force-recover", "--yes").ExitCode == 0 })
+	content, err := alice.ReadFile(ctx, namespace, "file", 0)
+	require.NoError(t, err)
+	require.Equal(t, generateContent(namespace, 1), content)
 	_, err = alice.WriteFile(ctx, namespace, "later", 0, generateContent(namespace, 2))
 	require.NoError(t, err)
+}
+
+// Every node restarts, so only the storage nodes' files show that a group is missing from the survivor's map.
+func TestForcedRecoveryReservesTheIDOfALostGroup(t *testing.T) {
+	t.Parallel()
+	c, ctx := testcluster.Start(t, localcluster.Options{ShardCount: 1, StorageNodeCount: 3, MetadataNodeCount: 3, PartitionCount: 8}), t.Context()
+	namespace := c.CreateNamespace(c.Admin, "project")
+	survivor, imageDirectory := c.ListNodes(node.RoleMetadata)[0], t.TempDir()
+	c.WaitUntilHealthy()
+	require.NoError(t, survivor.Stop())
+	require.NoError(t, os.CopyFS(imageDirectory, os.DirFS(survivor.DataDirectory)))
+	c.StartNodes(survivor)
+	c.WaitUntilHealthy()
+	_, err := c.Admin.SplitShard(ctx, namespace)
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, "a storage node has stored the shard count", func() bool {
+		floor, _ := os.ReadFile(filepath.Join(c.ListNodes(node.RoleStorage)[0].DataDirectory, "map-floor.json"))
+		return regexp.MustCompile(`"shard_count": ?2`).Match(floor)
+	})
+
+	require.NoError(t, localcluster.ForEachNode(c.Nodes, (*localcluster.Node).Kill))
+	require.NoError(t, survivor.Wipe())
+	require.NoError(t, os.CopyFS(survivor.DataDirectory, os.DirFS(imageDirectory)))
+	require.NoError(t, localcluster.ForEachNode(slices.Concat(c.ListNodes(node.RoleStorage), c.ListNodes(node.RoleGateway), []*localcluster.Node{survivor}), (*localcluster.Node).Start))
+	pool, err := c.NewPool()
+	require.NoError(t, err)
+	defer pool.Close()
+	testcluster.WaitUntil(t, "that storage node answers", func() bool {
+		return pool.Call(ctx, c.ListNodes(node.RoleStorage)[0].Address, control.MethodReadWitnessReport, &controlpb.WitnessRequest{}, &controlpb.WitnessReport{}) == nil
+	})
+	testcluster.WaitUntil(t, "the forced recovery succeeds", func() bool {
+		return c.RunCLI(c.AdminToken, "cluster", "force-recover", "--yes", "--assume-stopped", "--seeds", survivor.Address, "--credentials", filepath.Dir(c.CAFile)).ExitCode == 0
+	})
+	testcluster.WaitUntil(t, "the lost child is unused", func() bool {
+		status, err := c.Admin.GetCluster(ctx)
+		return err == nil && len(status.Groups) == 3 && status.Groups[2].IsUnused
+	})
 }

@@ -40,5 +40,5 @@ func HasLostDisk(n *clustermap.Node, heartbeat *controlpb.Heartbeat) bool {
 // GetHistoryCounters returns the counters of current that a new history must exceed.
 func GetHistoryCounters(current *clustermap.Map) *controlpb.HistoryCounters {
 	recoveryEpoch := slices.Max(append([]uint64{current.RecoveryEpoch}, current.GroupEpochs...))
-	return &controlpb.HistoryCounters{MapVersion: current.Version, GcEpoch: current.GCEpoch, RecoveryEpoch: recoveryEpoch}
+	return &controlpb.HistoryCounters{MapVersion: current.Version, GcEpoch: current.GCEpoch, RecoveryEpoch: recoveryEpoch, ShardCount: uint32(max(current.ShardCount(), 0))}
 }

@@ -90,7 +90,8 @@ func (s *server) getHostStatus(context.Context, *controlpb.Empty) (*controlpb.Ho
 		replica := &controlpb.ReplicaStatus{
 			Group: uint32(status.Group), Role: string(status.Role), Term: status.Term, AppliedIndex: status.AppliedIndex,
 			WaitingFor: status.WaitingFor, DestroyableNode: status.DestroyableNode, Alarm: status.Alarm, RecoveryEpoch: status.RecoveryEpoch,
-			IsVoting: status.Role == multiraft.RoleLeader || status.Role == multiraft.RoleFollower,
+			IsVoting:          status.Role == multiraft.RoleLeader || status.Role == multiraft.RoleFollower,
+			HistoryMapVersion: s.shardService.GetHistoryMapVersion(status.Group, status.RecoveryEpoch),
 		}
 		for _, member := range status.Members {
 			replica.Members = append(replica.Members, member.NodeID)

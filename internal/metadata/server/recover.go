@@ -78,7 +78,7 @@ func (s *server) forceRecover(ctx context.Context, request *controlpb.ForceRecov
 }
 
 // recoverGroups rebuilds the groups that have no leader. The history ID changes after the control
-// group is back and before any shard is, so no device reads a truncated journal under the old ID.
+// group is back and before any shard serves again, so no device reads a truncated journal under the old ID.
 func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.ForceRecoverRequest) (*controlpb.ForceRecoverResult, error) {
 	survey, groupIDs, err := s.findStoppedGroups(ctx)
 	if err != nil {
@@ -109,7 +109,7 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 			return nil, err
 		}
 	}
-	if !request.DiscardSplits {
+	if !request.DiscardSplits && !canAdoptSplits(survey) {
 		if err := checkSplitsAreKnown(survey, groupIDs); err != nil {
 			return nil, err
 		}
@@ -137,12 +137,17 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	if err := s.waitUntilServing(ctx, control.GroupID); err != nil {
 		return nil, err
 	}
-	if result.HistoryId, err = s.adminClient.StartNewHistory(ctx, witnesses.Counters, groupIDs...); err != nil {
+	adoptedSplits, recoveredIDs, err := s.findLostSplits(ctx, survey, groupIDs, witnesses.Counters, minimumEpoch)
+	if err != nil && !request.DiscardSplits {
+		return nil, rpc.Errorf(rpc.FailedPrecondition, "cannot read the shards whose splits the survivors lack (%v); "+
+			"run the command again, with --discard-splits if you accept the loss of their commits", err)
+	}
+	if result.HistoryId, err = s.adminClient.StartNewHistory(ctx, witnesses.Counters, adoptedSplits, groupIDs...); err != nil {
 		return nil, fmt.Errorf("change the history ID: %w", err)
 	}
 	var recoveries errgroup.Group
 	for _, groupID := range groupIDs {
-		if groupID != control.GroupID {
+		if groupID != control.GroupID && !slices.Contains(recoveredIDs, groupID) {
 			recoveries.Go(func() error { return s.recoverGroup(ctx, survey, groupID, minimumEpoch) })
 		}
 	}

@@ -98,7 +98,8 @@ func checkSurvivors(survey *clusterstatus.Survey, coordinatorID string, runningA
 	return nil
 }
 
-// checkSplitsAreKnown fails if the recovery of stoppedGroupIDs may undo the split of a group that a reachable node holds.
+// checkSplitsAreKnown replaces the adoption of splits while a node runs the release of version 4.
+// It fails if the recovery of stoppedGroupIDs may undo the split of a group that a reachable node holds.
 // That needs the control group and the parent to lose the split. Without a quorum neither log can be applied, so
 // the check assumes it for a group that the applied map lacks, if a shard with a lower ID is among stoppedGroupIDs.
 func checkSplitsAreKnown(survey *clusterstatus.Survey, stoppedGroupIDs []uint32) error {

@@ -40,6 +40,18 @@ func (r *replica) checkHistory(group *multiraft.Group, historyID string) *journa
 	return journal.CheckHistory(r.history.Load(), group.Status().RecoveryEpoch, historyID)
 }
 
+// GetHistoryMapVersion returns the map version of the history that the local replica of a shard has applied in recoveryEpoch, or 0.
+func (s *Service) GetHistoryMapVersion(id multiraft.GroupID, recoveryEpoch uint64) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if local := s.replicas[id]; local != nil {
+		if recorded := local.history.Load(); recorded.GetRecoveryEpoch() == recoveryEpoch {
+			return recorded.GetMapVersion()
+		}
+	}
+	return 0
+}
+
 // recordHistories updates the history records and format versions of the shards that this node leads, until ctx ends.
 // A shard whose record is current does not need the control group.
 func (s *Service) recordHistories(ctx context.Context, getEndpoint func(group uint32) (*endpoint, error)) {
@@ -55,13 +67,18 @@ func (s *Service) recordHistories(ctx context.Context, getEndpoint func(group ui
 			}
 			updates.Go(func() {
 				// The ID changes before a shard is recovered, so a read that follows that of the epoch returns the new ID.
-				if history, err := s.histories.ReadHistory(ctx, id, target.group.Status().RecoveryEpoch); err == nil {
+				if history, err := s.histories.ReadHistory(ctx, id, target.group.Status().RecoveryEpoch); err == nil && !isTruncatedChild(replica.history.Load(), history) {
 					target.proposeWithoutResult(&journalpb.Command{Action: &journalpb.Command_SetHistory{SetHistory: history}})
 				}
 			})
 		}
 		updates.Wait()
 	}
+}
+
+// isTruncatedChild reports that a child was recovered before the ID changed, as for its adoption. It must wait for the new ID.
+func isTruncatedChild(recorded, next *journalpb.History) bool {
+	return next.IsChild && next.Id == recorded.GetId() && next.RecoveryEpoch != recorded.GetRecoveryEpoch()
 }
 
 // callInHistory passes the history ID of the cluster map to call, and repeats that while the shard

@@ -64,6 +64,15 @@ func (n SplitNetwork) QueryVoters(ctx context.Context, shard int, query *journal
 	return answers, calls.Wait()
 }
 
+// QueryLeaderAt is Query for a shard that the map may lack, and whose leader is at address. It converts a refusal to an error.
+func (n SplitNetwork) QueryLeaderAt(ctx context.Context, address string, shard int, query *journalpb.Query) (*journalpb.Answer, error) {
+	answer := &journalpb.Answer{}
+	if err := n.Pool.Call(ctx, address, methodQuery, &shardpb.QueryRequest{Group: getGroup(shard), Query: query}, answer); err != nil {
+		return nil, err
+	}
+	return answer, convertRefusal(answer.Refusal)
+}
+
 // splitEnvironment implements split.Environment.
 type splitEnvironment struct {
 	SplitNetwork

@@ -18,6 +18,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 )
 
 // Client sends administrative requests from a node, through that node's agent.
@@ -63,11 +64,16 @@ func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool, even
 
 // StartNewHistory changes the history ID, suspends GC and returns the new ID. It returns once every
 // gateway that is up has the new ID, so that none serves a truncated journal under the old one.
-// The history starts above observed, which may be nil. Its audit event names groupIDs as recovered.
-func (c *Client) StartNewHistory(ctx context.Context, observed *controlpb.HistoryCounters, groupIDs ...uint32) (string, error) {
+// The history starts above observed, which may be nil. It routes adoptedSplits from its first map on.
+// Its audit event names groupIDs as recovered.
+func (c *Client) StartNewHistory(ctx context.Context, observed *controlpb.HistoryCounters, adoptedSplits []routing.Split, groupIDs ...uint32) (string, error) {
 	update := &controlpb.MapUpdate_NewHistoryId{NewHistoryId: control.GenerateHistoryID()}
 	event := &accounts.AuditEvent{Action: "cluster.new_history", Target: update.NewHistoryId, Detail: fmt.Sprintf("recovered groups %v", groupIDs)}
-	if err := c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: update, ObservedCounters: observed}, event); err != nil {
+	request := &controlpb.MapUpdate{Update: update, ObservedCounters: observed}
+	for _, split := range adoptedSplits {
+		request.AdoptedSplits = append(request.AdoptedSplits, clustermap.EncodeSplit(split))
+	}
+	if err := c.agent.UpdateMap(ctx, request, event); err != nil {
 		return "", err
 	}
 	first, err := c.agent.Refresh(ctx)

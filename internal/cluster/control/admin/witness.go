@@ -93,4 +93,5 @@ func (r *WitnessReports) addCounters(observed *controlpb.HistoryCounters) {
 	r.Counters.MapVersion = max(r.Counters.MapVersion, observed.GetMapVersion())
 	r.Counters.GcEpoch = max(r.Counters.GcEpoch, observed.GetGcEpoch())
 	r.Counters.RecoveryEpoch = max(r.Counters.RecoveryEpoch, observed.GetRecoveryEpoch())
+	r.Counters.ShardCount = max(r.Counters.ShardCount, observed.GetShardCount())
 }

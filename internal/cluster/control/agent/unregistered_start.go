@@ -36,6 +36,8 @@ type mapFloor struct {
 	FormatVersion int    `json:"format_version"`
 	HistoryID     string `json:"history_id"`
 	MapVersion    uint64 `json:"map_version"`
+	// ShardCount tells a forced recovery of the groups that its survivors may lack.
+	ShardCount int `json:"shard_count,omitempty"`
 }
 
 type mapFloorStore struct {
@@ -48,6 +50,14 @@ type mapFloorStore struct {
 
 func (c *Client) getMapFloorPath() string {
 	return filepath.Join(c.runtime.DataDirectory, mapFloorFileName)
+}
+
+// readMapFloor returns the zero value if this node has no readable floor.
+func (c *Client) readMapFloor() (floor mapFloor) {
+	if c.runtime.Disk == nil || atomicfile.ReadVersionedJSON(c.getMapFloorPath(), 1, &floor) != nil {
+		return mapFloor{}
+	}
+	return floor
 }
 
 // RaiseMapFloor makes the current map the floor, unless the floor satisfies isSufficient. If that cannot be written,
@@ -63,7 +73,7 @@ func (c *Client) RaiseMapFloor(isSufficient func(floor *clustermap.Map) bool) {
 	c.mapFloor.recorded = current
 	err := c.runtime.Disk.CheckPath()
 	if err == nil {
-		err = atomicfile.WriteJSON(c.getMapFloorPath(), mapFloor{FormatVersion: 1, HistoryID: current.HistoryID, MapVersion: current.Version})
+		err = atomicfile.WriteJSON(c.getMapFloorPath(), mapFloor{FormatVersion: 1, HistoryID: current.HistoryID, MapVersion: current.Version, ShardCount: current.ShardCount()})
 	}
 	if err != nil {
 		if removalError := os.Remove(c.getMapFloorPath()); !errors.Is(removalError, fs.ErrNotExist) {
@@ -73,17 +83,17 @@ func (c *Client) RaiseMapFloor(isSufficient func(floor *clustermap.Map) bool) {
 	}
 }
 
-// RecordMapFloors stores a floor in each history of a finalized cluster, until ctx ends. Registered storage nodes only.
+// RecordMapFloors stores a floor in each history of a finalized cluster and for each new shard, until ctx ends. Registered storage nodes only.
 func (c *Client) RecordMapFloors(ctx context.Context) {
-	for historyID := ""; ; {
+	for historyID, shardCount := "", 0; ; {
 		current, err := c.current.WaitUntil(ctx, func(current *clustermap.Map) bool {
-			return current.GetClusterVersion() >= mapFloorClusterVersion && current.HistoryID != historyID
+			return current.GetClusterVersion() >= mapFloorClusterVersion && (current.HistoryID != historyID || current.ShardCount() > shardCount)
 		})
 		if err != nil {
 			return
 		}
-		historyID = current.HistoryID
-		c.RaiseMapFloor(func(*clustermap.Map) bool { return true })
+		historyID, shardCount = current.HistoryID, current.ShardCount()
+		c.RaiseMapFloor(func(floor *clustermap.Map) bool { return floor.ShardCount() >= shardCount })
 	}
 }
 
@@ -105,8 +115,8 @@ func (c *Client) HandleCachedMapRequests(getLocalMap func() *clustermap.Map) {
 
 // FollowCachedMaps installs the newest usable map of any metadata node, until ctx ends or this storage node is registered.
 func (c *Client) FollowCachedMaps(ctx context.Context) {
-	var floor mapFloor
-	if c.runtime.Disk == nil || atomicfile.ReadVersionedJSON(c.getMapFloorPath(), 1, &floor) != nil {
+	floor := c.readMapFloor()
+	if floor == (mapFloor{}) {
 		return
 	}
 	for wait.Sleep(ctx, cachedMapInterval) == nil && !c.IsRegistered() {

@@ -16,6 +16,7 @@ func (c *Client) buildWitnessReport(ctx context.Context, request *controlpb.Witn
 	defer cancel()
 	current := c.Map()
 	report := &controlpb.WitnessReport{ReachedAddressesByNode: map[string]string{}, Counters: control.GetHistoryCounters(current)}
+	report.Counters.ShardCount = max(report.Counters.ShardCount, uint32(c.readMapFloor().ShardCount))
 	newGateways, err := c.announcements.listAnnouncements(request.MapVersion)
 	if report.NewGateways, report.HasUnreadableGateways = newGateways, err != nil; err != nil {
 		c.runtime.Logger.Error("reading the announced gateways failed", "error", err)

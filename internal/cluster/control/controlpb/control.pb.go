@@ -3962,6 +3962,8 @@ type MapUpdate struct {
 	BaseGcEpoch uint64 `protobuf:"varint,13,opt,name=base_gc_epoch,json=baseGcEpoch,proto3" json:"base_gc_epoch,omitempty"`
 	// Accompanies new_history_id.
 	ObservedCounters *HistoryCounters `protobuf:"bytes,61,opt,name=observed_counters,json=observedCounters,proto3" json:"observed_counters,omitempty"`
+	// Accompanies new_history_id: splits that only their children have recorded, each after that of its parent. Version 4 ignores them.
+	AdoptedSplits []*Split `protobuf:"bytes,260,rep,name=adopted_splits,json=adoptedSplits,proto3" json:"adopted_splits,omitempty"`
 	// Appended in the Raft entry of the update, unless the update is refused.
 	AuditEvents []*AuditEvent `protobuf:"bytes,7,rep,name=audit_events,json=auditEvents,proto3" json:"audit_events,omitempty"`
 	// If set, the update is refused once the leader has received another update of an operator. The refusal names the current version.
@@ -4214,6 +4216,13 @@ func (x *MapUpdate) GetBaseGcEpoch() uint64 {
 func (x *MapUpdate) GetObservedCounters() *HistoryCounters {
 	if x != nil {
 		return x.ObservedCounters
+	}
+	return nil
+}
+
+func (x *MapUpdate) GetAdoptedSplits() []*Split {
+	if x != nil {
+		return x.AdoptedSplits
 	}
 	return nil
 }
@@ -4886,9 +4895,11 @@ type ReplicaStatus struct {
 	DestroyableNode string `protobuf:"bytes,20,opt,name=destroyable_node,json=destroyableNode,proto3" json:"destroyable_node,omitempty"`
 	RecoveryEpoch   uint64 `protobuf:"varint,60,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	// The voters among members, current or not. Version 3 does not report it.
-	VoterCount    uint32 `protobuf:"varint,80,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoterCount uint32 `protobuf:"varint,80,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	// The map version of the history that a shard has applied in recovery_epoch, or 0. Version 4 does not report it.
+	HistoryMapVersion uint64 `protobuf:"varint,260,opt,name=history_map_version,json=historyMapVersion,proto3" json:"history_map_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -5001,6 +5012,13 @@ func (x *ReplicaStatus) GetRecoveryEpoch() uint64 {
 func (x *ReplicaStatus) GetVoterCount() uint32 {
 	if x != nil {
 		return x.VoterCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetHistoryMapVersion() uint64 {
+	if x != nil {
+		return x.HistoryMapVersion
 	}
 	return 0
 }
@@ -5671,7 +5689,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xb3\f\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xf3\f\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -5703,6 +5721,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0fchild_placement\x18` \x01(\v2\x16.tessera.control.GroupR\x0echildPlacement\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
+	"\x0eadopted_splits\x18\x84\x02 \x03(\v2\x16.tessera.control.SplitR\radoptedSplits\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEvents\x12D\n" +
 	"\x1bbase_administration_version\x18\xe5\x01 \x01(\x04H\x01R\x19baseAdministrationVersion\x88\x01\x01\x12%\n" +
 	"\x0esend_unix_nano\x18\xe6\x01 \x01(\x10R\fsendUnixNano\x12 \n" +
@@ -5748,7 +5767,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\tAuditPage\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tessera.control.AuditEventR\x06events\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x19\n" +
-	"\blast_seq\x18\x03 \x01(\x04R\alastSeq\"\xfa\x02\n" +
+	"\blast_seq\x18\x03 \x01(\x04R\alastSeq\"\xab\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -5763,7 +5782,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x10destroyable_node\x18\x14 \x01(\tR\x0fdestroyableNode\x12%\n" +
 	"\x0erecovery_epoch\x18< \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
 	"\vvoter_count\x18P \x01(\rR\n" +
-	"voterCount\"\x94\x03\n" +
+	"voterCount\x12/\n" +
+	"\x13history_map_version\x18\x84\x02 \x01(\x04R\x11historyMapVersion\"\x94\x03\n" +
 	"\n" +
 	"HostStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -5945,21 +5965,22 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	44, // 62: tessera.control.MapUpdate.group_move:type_name -> tessera.control.GroupMove
 	6,  // 63: tessera.control.MapUpdate.child_placement:type_name -> tessera.control.Group
 	66, // 64: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	23, // 65: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	6,  // 66: tessera.control.GroupMove.former:type_name -> tessera.control.Group
-	6,  // 67: tessera.control.GroupMove.next:type_name -> tessera.control.Group
-	23, // 68: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
-	4,  // 69: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	59, // 70: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	23, // 71: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	53, // 72: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	60, // 73: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	41, // 74: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	1,  // 65: tessera.control.MapUpdate.adopted_splits:type_name -> tessera.control.Split
+	23, // 66: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	6,  // 67: tessera.control.GroupMove.former:type_name -> tessera.control.Group
+	6,  // 68: tessera.control.GroupMove.next:type_name -> tessera.control.Group
+	23, // 69: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
+	4,  // 70: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	59, // 71: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	23, // 72: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	53, // 73: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	60, // 74: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	41, // 75: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }

@@ -3749,6 +3749,20 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.AdoptedSplits) > 0 {
+		for iNdEx := len(m.AdoptedSplits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AdoptedSplits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x10
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.LifetimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifetimeNs))
 		i--
@@ -4713,6 +4727,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryMapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryMapVersion))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.VoterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoterCount))
@@ -6616,6 +6637,12 @@ func (m *MapUpdate) SizeVT() (n int) {
 	if m.LifetimeNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LifetimeNs))
 	}
+	if len(m.AdoptedSplits) > 0 {
+		for _, e := range m.AdoptedSplits {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7072,6 +7099,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.VoterCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoterCount))
+	}
+	if m.HistoryMapVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryMapVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17848,6 +17878,40 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Update = &MapUpdate_MaxExpectedStorageNodes{MaxExpectedStorageNodes: v}
+		case 260:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptedSplits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdoptedSplits = append(m.AdoptedSplits, &Split{})
+			if err := m.AdoptedSplits[len(m.AdoptedSplits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19397,6 +19461,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryMapVersion", wireType)
+			}
+			m.HistoryMapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryMapVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -31137,6 +31220,40 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Update = &MapUpdate_MaxExpectedStorageNodes{MaxExpectedStorageNodes: v}
+		case 260:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptedSplits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdoptedSplits = append(m.AdoptedSplits, &Split{})
+			if err := m.AdoptedSplits[len(m.AdoptedSplits)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32730,6 +32847,25 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryMapVersion", wireType)
+			}
+			m.HistoryMapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryMapVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

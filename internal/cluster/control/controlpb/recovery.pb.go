@@ -27,6 +27,7 @@ type HistoryCounters struct {
 	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	GcEpoch       uint64                 `protobuf:"varint,2,opt,name=gc_epoch,json=gcEpoch,proto3" json:"gc_epoch,omitempty"`
 	RecoveryEpoch uint64                 `protobuf:"varint,3,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	ShardCount    uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"` // The new history has at least these many shards, so no split reuses a group. Version 4 ignores it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +79,13 @@ func (x *HistoryCounters) GetGcEpoch() uint64 {
 func (x *HistoryCounters) GetRecoveryEpoch() uint64 {
 	if x != nil {
 		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *HistoryCounters) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
 	}
 	return 0
 }
@@ -331,12 +339,14 @@ var File_internal_cluster_control_controlpb_recovery_proto protoreflect.FileDesc
 
 const file_internal_cluster_control_controlpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"1internal/cluster/control/controlpb/recovery.proto\x12\x0ftessera.control\"t\n" +
+	"1internal/cluster/control/controlpb/recovery.proto\x12\x0ftessera.control\"\x95\x01\n" +
 	"\x0fHistoryCounters\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x19\n" +
 	"\bgc_epoch\x18\x02 \x01(\x04R\agcEpoch\x12%\n" +
-	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\"O\n" +
+	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
+	"\vshard_count\x18\x04 \x01(\rR\n" +
+	"shardCount\"O\n" +
 	"\x0eWitnessRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +

@@ -111,7 +111,7 @@ func (b *Builder) ApplyUpdate(request *controlpb.MapUpdate) error {
 	case *controlpb.MapUpdate_Losses:
 		b.applyLossReport(update.Losses)
 	case *controlpb.MapUpdate_NewHistoryId:
-		b.startHistoryAbove(update.NewHistoryId, request.ObservedCounters)
+		return b.startRecoveredHistory(update.NewHistoryId, request)
 	case *controlpb.MapUpdate_GroupEpoch:
 		return b.raiseGroupEpoch(update.GroupEpoch)
 	case *controlpb.MapUpdate_RetainedGrantDigest:

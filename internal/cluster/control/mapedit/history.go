@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -24,6 +25,25 @@ var historyNumberOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // StartNewHistory changes the history ID, suspends GC and makes every partition suspect.
 func (b *Builder) StartNewHistory(historyID string) { b.startHistoryAbove(historyID, nil) }
+
+// startRecoveredHistory also adds the splits and the groups that the forced recovery of request has found.
+func (b *Builder) startRecoveredHistory(historyID string, request *controlpb.MapUpdate) error {
+	if historyID == b.HistoryID {
+		return nil
+	}
+	var splits []routing.Split
+	for _, encoded := range request.AdoptedSplits {
+		splits = append(splits, clustermap.DecodeSplit(encoded))
+	}
+	if err := b.publishSplits(splits...); err != nil {
+		return err
+	}
+	if b.GetClusterVersion() >= clustermap.SplitsClusterVersion {
+		b.addUnusedGroups(request.ObservedCounters.GetShardCount())
+	}
+	b.startHistoryAbove(historyID, request.ObservedCounters)
+	return nil
+}
 
 // startHistoryAbove starts a history whose map versions and GC epochs also exceed observed, which may be nil.
 func (b *Builder) startHistoryAbove(historyID string, observed *controlpb.HistoryCounters) {

@@ -14,7 +14,7 @@ import (
 func TestNewHistorySuspendsGCAndExceedsLostVersions(t *testing.T) {
 	controltest.RunCluster(t, 3, 3, func(t *testing.T, h *controltest.Harness) {
 		before := h.GetMap()
-		historyID, err := h.Storage[0].Admin.StartNewHistory(t.Context(), nil)
+		historyID, err := h.Storage[0].Admin.StartNewHistory(t.Context(), nil, nil)
 		require.NoError(t, err)
 		after := h.Gateway.Map()
 		require.Equal(t, historyID, after.HistoryID)

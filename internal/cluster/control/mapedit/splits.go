@@ -25,11 +25,9 @@ func (b *Builder) applyShardUpdate(request *controlpb.MapUpdate) error {
 	case *controlpb.MapUpdate_GroupMove:
 		return b.moveGroup(update.GroupMove)
 	case *controlpb.MapUpdate_PublishSplit:
-		return b.publishSplit(clustermap.DecodeSplit(update.PublishSplit))
+		return b.publishSplits(clustermap.DecodeSplit(update.PublishSplit))
 	case *controlpb.MapUpdate_MinShardCount:
-		if shardCount := min(int(update.MinShardCount), routing.MaxShardCount); shardCount > b.ShardCount() {
-			b.placeChild(routing.Split{Child: shardCount - 1}, false)
-		}
+		b.addUnusedGroups(update.MinShardCount)
 	case *controlpb.MapUpdate_FinishedSplitId:
 		b.PendingSplits = slices.DeleteFunc(slices.Clone(b.PendingSplits), func(pending routing.Split) bool { return pending.ID == update.FinishedSplitId })
 		b.ChangedRoles[clustermap.RoleMetadata] = true
@@ -89,17 +87,28 @@ func (b *Builder) placeChild(split routing.Split, isNew bool) {
 	child.Voters, child.PreferredLeader, child.IsPlacedByLoad = parent.Voters, parent.PreferredLeader, false
 }
 
-// publishSplit routes a split that its parent has cut, and makes it pending. A restore or a forced recovery may have lost its record and its group.
-func (b *Builder) publishSplit(split routing.Split) error {
-	routes, err := b.GetRoutes().WithSplit(split)
-	if err != nil {
-		return rpc.Errorf(rpc.FailedPrecondition, "cannot publish the split of group %d: %v", split.Parent+1, err)
+// addUnusedGroups adds groups until the map has minShardCount shards.
+func (b *Builder) addUnusedGroups(minShardCount uint32) {
+	if shardCount := min(int(minShardCount), routing.MaxShardCount); shardCount > b.ShardCount() {
+		b.placeChild(routing.Split{Child: shardCount - 1}, false)
 	}
-	if split.Child >= b.ShardCount() {
-		b.placeChild(split, false)
+}
+
+// publishSplits routes splits that their parents have cut, and makes them pending. A restore or a forced recovery may have lost their records and their groups.
+func (b *Builder) publishSplits(splits ...routing.Split) (err error) {
+	routes := b.GetRoutes()
+	for _, split := range splits {
+		if routes, err = routes.WithSplit(split); err != nil {
+			return rpc.Errorf(rpc.FailedPrecondition, "cannot publish the split of group %d: %v", split.Parent+1, err)
+		}
 	}
-	if len(routes.Splits) > len(b.Splits) && !slices.Contains(b.PendingSplits, split) {
-		b.PendingSplits = append(slices.Clip(b.PendingSplits), split)
+	for _, split := range routes.Splits[len(b.Splits):] {
+		if split.Child >= b.ShardCount() {
+			b.placeChild(split, false)
+		}
+		if !slices.Contains(b.PendingSplits, split) {
+			b.PendingSplits = append(slices.Clip(b.PendingSplits), split)
+		}
 	}
 	b.Splits = routes.Splits
 	return nil
