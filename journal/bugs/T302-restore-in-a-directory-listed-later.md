@@ -5,3 +5,10 @@ Open. It is what remains of [T301](T301-restore-with-a-name-reused-twice.md). If
 The device cannot hold that deletion instead, because the lost commit may have been a move into a directory that it has not listed. A fix would make only the colliding entry wait until another device has resubmitted the departure, or a user has decided.
 
 `test/repro/run T302` shows it, and so does `-restore metadata -drives 1 -syncs 2 -duration 50s` in `test/independent`, for some seeds. The restore profiles therefore have no drive.
+
+## Fixed for a displaced file
+
+If another entry had a file's name later in the former history, that file has left it. The rewind now holds its deletion, as a device that lists everything does, so the successor waits instead of getting a conflict name. If the lost commit was a move, its resubmission wins over the held deletion.
+`TestRestoreRenamesNoSuccessorOfAFileThatALazyDeviceNeverSaw` covers both.
+
+The same rule is unsafe for a directory. Its children would be held too, a resubmitted move of the directory would not release them, and a confirmation would delete them at the destination. The variant `directory` of the script still fails.

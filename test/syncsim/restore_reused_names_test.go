@@ -34,3 +34,34 @@ func TestRestoreRenamesNothingOnALazyDeviceWhoseNamesWereReusedTwice(t *testing.
 	require.Equal(t, expected, w.readServer())
 	require.Empty(t, w.listConflicts())
 }
+
+// The device lists the directory only after the file has left its name, so it cannot tell a deletion from a move.
+func TestRestoreRenamesNoSuccessorOfAFileThatALazyDeviceNeverSaw(t *testing.T) {
+	for name, removeFile := range map[string]func(ana *device){
+		"deletion": func(ana *device) { ana.removeEntry("job/export") },
+		"move":     func(ana *device) { ana.moveEntry("job/export", "archive/export") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, simulated, ana, ben := startWithLazyDevice(t, snapshot{"job/export": "first", "archive/old": "old"})
+			commitCount := len(simulated.commits)
+			removeFile(ana)
+			w.runFor(10 * time.Second)
+			ana.writeFiles(snapshot{"job/export/clip": "second"})
+			w.runFor(10 * time.Second)
+			ben.openDirectories("job", "job/export")
+			expected := w.readServer()
+
+			ana.stopClient()
+			w.restoreServer(simulated, commitCount)
+			w.runFor(10 * time.Second)
+			ana.startClient()
+			w.runFor(10 * time.Second)
+			for _, current := range w.devices {
+				current.engine.ConfirmDeletions()
+				w.runFor(10 * time.Second)
+			}
+			require.Equal(t, expected, w.readServer())
+			require.Empty(t, w.listConflicts())
+		})
+	}
+}

@@ -38,6 +38,8 @@ type ListedEntry struct {
 	Revision                     api.Seq
 	// IsStaged marks part of an unfinished upload of a package, which no local entry descends from.
 	IsStaged bool
+	// isDisplaced marks a file without a node, whose location another entry had later in the former history.
+	isDisplaced bool
 }
 
 // Rewind collects a listing, and then applies it at once. The trees must not change in between.
@@ -72,6 +74,10 @@ func (r *Rewind) AddEntry(listed ListedEntry) bool {
 	// The restores of format version 1 reuse the file IDs that follow the fork.
 	if node != nil && (node.Kind != listed.Kind || r.precision == Unknown && !isInPlace || listed.IsStaged && node.Local != nil) {
 		node = nil
+	}
+	if node == nil && parent != nil && listed.Kind != localfs.KindDirectory && r.precision == Recorded {
+		successor := r.trees.FindChild(tree.Remote, tree.Location{Parent: parent, Name: listed.Name})
+		listed.isDisplaced = successor != nil && successor.Local != nil && successor.Revision > r.seq
 	}
 	r.listedNodes[listed.FileID] = node
 	isUnchanged := node != nil && isInPlace && node.Revision == listed.Revision && node.Remote.Content == listed.Content && node.ConflictOf == listed.ConflictOf
@@ -186,7 +192,7 @@ func (r *Rewind) applyEntry(listed ListedEntry) *tree.Node {
 	var base *tree.Entry
 	if !isDeleted && node.Synced != nil {
 		base = r.rewindBase(node, entry, listed.Revision)
-	} else if isDeleted && (r.precision == Recorded && !r.IsPartial || r.precision != Unknown && r.hints.HasLeftLocation(listed.FileID, listed.ParentID, listed.Name)) {
+	} else if isDeleted && (r.precision == Recorded && !r.IsPartial || listed.isDisplaced || r.precision != Unknown && r.hints.HasLeftLocation(listed.FileID, listed.ParentID, listed.Name)) {
 		base = entry
 	}
 	r.setConflictLink(node, listed.ConflictOf)
