@@ -198,8 +198,13 @@ func (v *view) listMembers() (members []*journalpb.Membership) {
 }
 
 // listNamespaces returns the principal's own memberships.
-func listNamespaces(state *writeBuffer, principal string, nowUnixNano int64) (memberships []*journalpb.Membership) {
-	for key, join := range scanPrefix(state, newUserNamespacePrefix(principal)) {
+// It examines only selectedNamespace, unless that is 0.
+func listNamespaces(state *writeBuffer, principal string, selectedNamespace uint64, nowUnixNano int64) (memberships []*journalpb.Membership) {
+	prefix := newUserNamespacePrefix(principal)
+	if selectedNamespace != 0 {
+		prefix = newJoinKey(principal, selectedNamespace)
+	}
+	for key, join := range scanPrefix(state, prefix) {
 		_, namespace := cutLastInteger(key)
 		if current := (view{state: state, namespace: namespace, nowUnixNano: nowUnixNano}); current.loadHead() == nil {
 			if membership := current.getMembership(principal); membership.Role != "" {
@@ -217,7 +222,7 @@ func listFurtherNamespaces(state *writeBuffer, query *journalpb.Query, answer *j
 		if len(answer.Memberships) >= api.MaxListLimit {
 			return
 		}
-		for _, membership := range listNamespaces(state, user, query.ArrivalUnixNano) {
+		for _, membership := range listNamespaces(state, user, 0, query.ArrivalUnixNano) {
 			membership.User, answer.Memberships = user, append(answer.Memberships, membership)
 		}
 		answer.FurtherUserCount++

@@ -40,7 +40,7 @@ func AnswerIndexedQuery(snapshot kv.Reader, query *journalpb.Query, nameCache *n
 	case journalpb.Query_UNSPECIFIED:
 		reason = newRefusal(api.CodeInvalidRequest, "query has no type")
 	case journalpb.Query_LIST_NAMESPACES:
-		answer.Memberships = listNamespaces(state, query.User, query.ArrivalUnixNano)
+		answer.Memberships = listNamespaces(state, query.User, query.Namespace, query.ArrivalUnixNano)
 		listFurtherNamespaces(state, query, answer)
 	case journalpb.Query_LIST_ALL_NAMESPACES:
 		listAllNamespaces(state, query, answer)

@@ -111,7 +111,9 @@ func (c *Client) FindJoinTime(ctx context.Context, namespace api.NamespaceID, us
 	var answer *journalpb.Answer
 	err = c.callWithCurrentRoutes(ctx, func(routes *cachedRoutes) (err error) {
 		shard := routes.FindShard(uint64(namespace))
-		answer, err = c.queryInHistory(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user, Coverage: NewCoverage(routes.Table, shard)})
+		// A shard of the release of version 4 ignores Namespace, and lists all of them.
+		query := &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, Namespace: uint64(namespace), User: user, Coverage: NewCoverage(routes.Table, shard)}
+		answer, err = c.queryInHistory(ctx, shard, query)
 		return err
 	})
 	for _, membership := range answer.GetMemberships() {
