@@ -158,6 +158,21 @@ func (w *accountWriter) redeemInvitation(codeHash []byte, device *Device) error 
 	return nil
 }
 
+// isInvitationRevocation recognizes a command of buildInvitationRevocation. From version 5 it creates no session, which a limit could refuse.
+func isInvitationRevocation(command *controlpb.Command) bool {
+	return command.FormatVersion >= 5 && len(command.InvitationCodeHash) > 0 && command.CreateDevice != nil && command.RevokeDevice.GetId() == command.CreateDevice.Id
+}
+
+func (w *accountWriter) revokeInvitation(codeHash []byte, user string) error {
+	invitation := records.Read[controlpb.Invitation](w.batch, prefixInvitation+user)
+	if invitation == nil || !bytes.Equal(invitation.CodeHash, codeHash) {
+		return errInvalidInvitation
+	}
+	w.batch.Delete([]byte(prefixInvitation + user))
+	w.recordRevocation(newInvitationGrant(invitation))
+	return nil
+}
+
 func computeExpiryUnixMs(invitation *controlpb.Invitation) int64 {
 	return invitation.CreatedUnixMs + invitation.LifetimeMs
 }

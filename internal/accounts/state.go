@@ -64,6 +64,9 @@ func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
 	if err == nil && command.OidcIdentity != nil {
 		err = w.linkOIDCIdentity(command.CreateDevice.GetUser(), command.OidcIdentity)
 	}
+	if err == nil && isInvitationRevocation(command) {
+		return w.revokeInvitation(command.InvitationCodeHash, command.CreateDevice.User)
+	}
 	if err == nil && command.CreateDevice != nil {
 		command.CreateDevice.CreatedUnixMs = command.UnixMs
 		if len(command.InvitationCodeHash) > 0 {
