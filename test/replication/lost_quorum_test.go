@@ -1,11 +1,15 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func TestForceRecoverIncludesRestartedSurvivor(t *testing.T) {
@@ -80,6 +84,25 @@ func TestDestroyedNodeIsRemovedOnlyOnceItIsTheLastMissingVoter(t *testing.T) {
 	f.runCommand("node", "remove", "metadata-0", "--destroyed", "--yes")
 	f.requireSavesIntact()
 	require.Equal(t, historyID, f.getStatus().HistoryID)
+}
+
+func TestVotersRestartWithoutOneThatWasRemovedAsDestroyed(t *testing.T) {
+	f := startFixture(t, 3)
+	survivors, destroyed := f.voters[:2], f.voters[2]
+	f.killNodes(destroyed)
+	f.runCommand("node", "remove", destroyed.ID, "--destroyed", "--yes")
+	f.saveFiles(3)
+	pool, err := f.NewPool()
+	require.NoError(t, err)
+	defer pool.Close()
+	testcluster.WaitUntil(t, "no group has the destroyed voter", func() bool {
+		return !slices.ContainsFunc(clusterstatus.DiscoverHosts(t.Context(), pool, []string{survivors[0].Address}), func(host *controlpb.HostStatus) bool {
+			return slices.ContainsFunc(host.Replicas, func(replica *controlpb.ReplicaStatus) bool { return slices.Contains(replica.Members, destroyed.ID) })
+		})
+	})
+	f.killNodes(survivors...)
+	f.StartNodes(survivors...)
+	f.requireSavesIntact()
 }
 
 func TestGracefulStopRaisesNoAlarm(t *testing.T) {

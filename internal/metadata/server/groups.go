@@ -7,6 +7,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/route/routepb"
@@ -57,7 +58,7 @@ func listPlacements(clusterMap *clustermap.Map) []multiraft.Placement {
 	placements := make([]multiraft.Placement, len(clusterMap.Groups))
 	for groupID, group := range clusterMap.Groups {
 		placement := multiraft.Placement{PreferredLeader: group.PreferredLeader, Sites: sites}
-		for _, nodeID := range group.Voters {
+		for _, nodeID := range omitDestroyedVoter(clusterMap, group.Voters) {
 			placement.Nodes = append(placement.Nodes, multiraft.Peer{NodeID: nodeID, Address: clusterMap.Nodes[nodeID].Address})
 		}
 		for _, spare := range available {
@@ -68,6 +69,16 @@ func listPlacements(clusterMap *clustermap.Map) []multiraft.Placement {
 		placements[groupID] = placement
 	}
 	return placements
+}
+
+// omitDestroyedVoter omits one voter that was removed without a replacement, for which a restart of the others would wait.
+// It does so only from an odd number, so a commit needs as many voters as before.
+func omitDestroyedVoter(clusterMap *clustermap.Map, voters []string) []string {
+	index := slices.IndexFunc(voters, func(nodeID string) bool { return clusterMap.Nodes[nodeID].State == placement.Removed })
+	if index < 0 || len(voters) < 3 || len(voters)%2 == 0 {
+		return voters
+	}
+	return slices.Delete(slices.Clone(voters), index, index+1)
 }
 
 func (s *server) listLeaders() *routepb.LeaderList {
