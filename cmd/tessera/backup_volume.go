@@ -26,7 +26,11 @@ func findBackupVolumeRecords() (datadir.VolumeRecords, error) {
 func checkBackupVolume(path string, isEmpty bool) error {
 	records, recordError := findBackupVolumeRecords()
 	if recordError == nil {
-		if err := records.CheckMounted(path); err != nil {
+		var configuredMountPoints []string
+		if isEmpty { // This host may have no record yet.
+			configuredMountPoints = datadir.ListConfiguredMountPoints(os.DirFS("/etc"))
+		}
+		if err := records.CheckMounted(path, configuredMountPoints...); err != nil {
 			return err
 		}
 		recordError = records.AddVolume(path)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 )
@@ -29,8 +30,8 @@ func resolveExistingAncestor(path string) (ancestor, remainder string, err error
 	return "", "", err
 }
 
-// CheckMounted fails if path, which need not exist, is at or beneath a recorded mount point that has no volume now.
-func (r VolumeRecords) CheckMounted(path string) error {
+// CheckMounted fails if path, which need not exist, is at or beneath a recorded mount point, or one of configuredMountPoints, that has no volume now.
+func (r VolumeRecords) CheckMounted(path string, configuredMountPoints ...string) error {
 	ancestor, remainder, err := resolveExistingAncestor(path)
 	for current := filepath.Join(ancestor, remainder); err == nil; current = filepath.Dir(current) {
 		var isMounted bool
@@ -39,6 +40,9 @@ func (r VolumeRecords) CheckMounted(path string) error {
 		}
 		if _, recordError := os.Stat(r.getRecordPath(current)); err == nil && recordError == nil {
 			return fmt.Errorf("no volume is mounted at %s; mount it, or delete %s to write to the disk beneath it", current, r.getRecordPath(current))
+		}
+		if err == nil && slices.Contains(configuredMountPoints, current) {
+			return fmt.Errorf("no volume is mounted at %s, which this host configures as a mount point; mount it, or use another directory", current)
 		}
 	}
 	return err
