@@ -91,6 +91,8 @@ type AuditPage struct {
 	HasMore bool         `json:"has_more"`
 	// LastSeq is that of the newest event of the log.
 	LastSeq uint64 `json:"last_seq,omitempty"`
+	// PreviousSeq is that of the newest event that precedes the page. Seqs skip a range in each new history.
+	PreviousSeq uint64 `json:"previous_seq,omitempty"`
 }
 
 // ValidateAccountName checks the name of a user or a device. Such names appear in URLs, terminals

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"context"
+	"encoding/binary"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
@@ -56,7 +57,31 @@ func storeAuditEvent(batch kv.ReadWriter, command *controlpb.Command, event *Aud
 	records.WriteCounter(batch, keyAuditSeq, event.Seq)
 	records.Write(batch, records.FormatNumberKey(prefixAuditEvent, event.Seq), event)
 	if command.FormatVersion >= 2 && event.Seq > maxAuditEvents {
-		batch.Delete([]byte(records.FormatNumberKey(prefixAuditEvent, event.Seq-maxAuditEvents)))
+		dropOldestAuditEvent(batch, event.Seq)
+	}
+}
+
+// dropOldestAuditEvent does so if the log has more than maxAuditEvents up to lastSeq.
+func dropOldestAuditEvent(batch kv.ReadWriter, lastSeq uint64) {
+	droppedSeq := lastSeq - maxAuditEvents
+	if skippedCount := records.ReadCounter(batch, keySkippedAuditSeqs); skippedCount >= droppedSeq {
+		return
+	} else if skippedCount > 0 {
+		firstKey := records.FormatNumberKey(prefixAuditEvent, records.ReadCounter(batch, keyDroppedAuditSeq)+1)
+		droppedSeq = records.Scan[AuditEvent](batch, prefixAuditEvent, firstKey, 1)[0].Seq
+		records.WriteCounter(batch, keyDroppedAuditSeq, droppedSeq)
+	}
+	batch.Delete([]byte(records.FormatNumberKey(prefixAuditEvent, droppedSeq)))
+}
+
+// auditSeqBitsPerHistory keeps seqs below 2^53. History numbers also grow with the seconds between two histories.
+const auditSeqBitsPerHistory = 22
+
+// SkipAuditSeqs makes the next seq exceed those of the histories before historyNumber, whose readers hold cursors of lost events.
+func SkipAuditSeqs(batch kv.ReadWriter, historyNumber uint64) {
+	if lastSeq, floor := records.ReadCounter(batch, keyAuditSeq), historyNumber<<auditSeqBitsPerHistory; lastSeq < floor {
+		records.WriteCounter(batch, keySkippedAuditSeqs, records.ReadCounter(batch, keySkippedAuditSeqs)+floor-lastSeq)
+		records.WriteCounter(batch, keyAuditSeq, floor)
 	}
 }
 
@@ -87,6 +112,10 @@ func (s queryService) listAudit(ctx context.Context, query *controlpb.AuditQuery
 			limit := min(max(int(query.Limit), 1), api.MaxListLimit)
 			page.Events = records.Scan[AuditEvent](stored, prefixAuditEvent, records.FormatNumberKey(prefixAuditEvent, query.After+1), limit)
 			page.HasMore = len(page.Events) > 0 && page.Events[len(page.Events)-1].Seq < page.LastSeq
+		}
+		for key := range stored.ScanReverse([]byte(prefixAuditEvent), []byte(records.FormatNumberKey(prefixAuditEvent, min(query.After, page.LastSeq)+1))) {
+			page.PreviousSeq = binary.BigEndian.Uint64(key[len(prefixAuditEvent):])
+			break
 		}
 		return stored.Err()
 	})

@@ -32,4 +32,8 @@ const (
 	prefixGroup           = "gi" // group ID: UserGroup
 	prefixFoldedGroupName = "gf" // result of foldUserName: name of a group that is not deleted
 	prefixDeviceUse       = "al" // device ID: counter with the time of its last use in Unix milliseconds
+
+	// Added in version 5.
+	keySkippedAuditSeqs = "ls" // counter: the seqs that no event has
+	keyDroppedAuditSeq  = "ld" // counter: the seq of the last event that was dropped after a skip
 )

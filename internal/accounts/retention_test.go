@@ -81,3 +81,24 @@ func TestAuditLogDropsItsOldestEventAtTheLimit(t *testing.T) {
 	require.Len(t, events, 2)
 	require.Equal(t, []uint64{2, maxAuditEvents + 1}, []uint64{events[0].Seq, events[1].Seq})
 }
+
+func TestAuditLogSkipsTheSeqsOfEarlierHistoriesAndKeepsItsLimit(t *testing.T) {
+	const historyNumber = 7
+	const floor = historyNumber << auditSeqBitsPerHistory
+	store := kv.NewMemory()
+	appendAndListSeqs := func() (seqs []uint64) {
+		ApplyAuditEvents(store, &controlpb.Command{FormatVersion: 5, AuditEvent: &AuditEvent{}})
+		for _, event := range records.Scan[AuditEvent](store, prefixAuditEvent, prefixAuditEvent, records.NoLimit) {
+			seqs = append(seqs, event.Seq)
+		}
+		return seqs
+	}
+	appendAndListSeqs()
+	SkipAuditSeqs(store, historyNumber)
+	require.Equal(t, []uint64{1, floor + 1}, appendAndListSeqs())
+	SkipAuditSeqs(store, historyNumber)
+	records.WriteCounter(store, keyAuditSeq, floor+maxAuditEvents-2)
+	require.Equal(t, []uint64{1, floor + 1, floor + maxAuditEvents - 1}, appendAndListSeqs())
+	require.Equal(t, []uint64{floor + 1, floor + maxAuditEvents - 1, floor + maxAuditEvents}, appendAndListSeqs())
+	require.Equal(t, []uint64{floor + maxAuditEvents - 1, floor + maxAuditEvents, floor + maxAuditEvents + 1}, appendAndListSeqs())
+}

@@ -188,7 +188,7 @@ func (h accountEndpoints) listAuditEvents(ctx context.Context, call *call) error
 		return err
 	}
 	stored, err := h.accounts.ListAudit(ctx, after, limit)
-	page := api.AuditPage{Events: []api.AuditEvent{}, HasMore: stored.HasMore, LastSeq: stored.LastSeq}
+	page := api.AuditPage{Events: []api.AuditEvent{}, HasMore: stored.HasMore, LastSeq: stored.LastSeq, PreviousSeq: stored.PreviousSeq}
 	for _, event := range stored.Events {
 		page.Events = append(page.Events, api.AuditEvent{
 			Seq: event.Seq, Time: time.UnixMilli(event.UnixMs).UTC(), User: event.User, Device: event.DeviceId,

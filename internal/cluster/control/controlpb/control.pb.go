@@ -4823,6 +4823,7 @@ type AuditPage struct {
 	Events        []*AuditEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	LastSeq       uint64                 `protobuf:"varint,3,opt,name=last_seq,json=lastSeq,proto3" json:"last_seq,omitempty"`
+	PreviousSeq   uint64                 `protobuf:"varint,4,opt,name=previous_seq,json=previousSeq,proto3" json:"previous_seq,omitempty"` // Of the newest event that precedes the page, or 0. Version 4 does not report it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4874,6 +4875,13 @@ func (x *AuditPage) GetHasMore() bool {
 func (x *AuditPage) GetLastSeq() uint64 {
 	if x != nil {
 		return x.LastSeq
+	}
+	return 0
+}
+
+func (x *AuditPage) GetPreviousSeq() uint64 {
+	if x != nil {
+		return x.PreviousSeq
 	}
 	return 0
 }
@@ -5763,11 +5771,12 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"AuditQuery\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"v\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x99\x01\n" +
 	"\tAuditPage\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tessera.control.AuditEventR\x06events\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x19\n" +
-	"\blast_seq\x18\x03 \x01(\x04R\alastSeq\"\xab\x03\n" +
+	"\blast_seq\x18\x03 \x01(\x04R\alastSeq\x12!\n" +
+	"\fprevious_seq\x18\x04 \x01(\x04R\vpreviousSeq\"\xab\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +

@@ -4668,6 +4668,11 @@ func (m *AuditPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSeq))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastSeq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSeq))
 		i--
@@ -7041,6 +7046,9 @@ func (m *AuditPage) SizeVT() (n int) {
 	}
 	if m.LastSeq != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSeq))
+	}
+	if m.PreviousSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19103,6 +19111,25 @@ func (m *AuditPage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSeq", wireType)
+			}
+			m.PreviousSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -32465,6 +32492,25 @@ func (m *AuditPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSeq", wireType)
+			}
+			m.PreviousSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

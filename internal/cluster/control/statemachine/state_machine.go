@@ -156,6 +156,9 @@ func (m *Machine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any {
 			return err
 		}
 	}
+	if (command.MapDelta != nil || command.DeltaFragment != nil) && m.state.clusterRecord.GetFinalizedVersion() >= 5 {
+		accounts.SkipAuditSeqs(batch, m.state.Version>>clustermap.HistoryNumberShift)
+	}
 	accountBatch := &kv.UndoBatch{ReadWriter: batch}
 	accountVersion, err := accounts.ApplyCommand(accountBatch, m.state.AccountVersion, &command)
 	if err != nil && command.FormatVersion >= 3 {

@@ -34,13 +34,16 @@ async function listNewestEvents(count, text) {
     idsOfWords[index].has(event.target.split(':')[0]) || [event.user, event.action, event.target, event.detail].some((field) => field.toLowerCase().includes(word)));
   const items = [];
   let endSeq = lastSeq;
-  while (endSeq > 0 && items.length < count && lastSeq - endSeq < count * EXAMINED_EVENTS_PER_ROW) {
+  let examinedCount = 0;
+  while (endSeq > 0 && items.length < count && examinedCount < count * EXAMINED_EVENTS_PER_ROW) {
     const limit = Math.min(text ? MAX_PAGE_LENGTH : count - items.length, MAX_PAGE_LENGTH, endSeq);
-    const events = (await readPage(endSeq - limit, limit)).events.filter((event) => event.seq <= endSeq);
+    const page = await readPage(endSeq - limit, limit);
+    const events = page.events.filter((event) => event.seq <= endSeq);
+    examinedCount += events.length;
     items.push(...events.filter(isMatch).reverse());
-    endSeq = events.length < limit ? 0 : endSeq - limit; // The log has dropped its oldest events.
+    endSeq = page.previous_seq ?? (events.length < limit ? 0 : endSeq - limit); // Cluster version 4 skips no seq, but drops its oldest events.
   }
-  return {items: items.slice(0, count), hasMore: endSeq > 0 || items.length > count, examinedCount: endSeq > 0 ? lastSeq - endSeq : 0};
+  return {items: items.slice(0, count), hasMore: endSeq > 0 || items.length > count, examinedCount: endSeq > 0 ? examinedCount : 0};
 }
 
 function createTargetLink(target) {
