@@ -87,6 +87,39 @@ func TestSupersededPurgeIsRepeatedOnceAnEarlierBackupIsFinalized(t *testing.T) {
 	requireCurrentContent()
 }
 
+func TestSupersededPurgeOfAVersionInAReopenedConflictIsRepeatedAtVersion5(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixtureWithOptions(t, localcluster.Options{ClusterVersion: 4, StorageNodeCount: 3, GatewayCount: 1, Settings: map[string]string{"purge.enabled": "true"}}), t.Context()
+	require.NoError(t, f.writeRevision(1))
+	require.NoError(t, f.writeRevision(2))
+	original, err := f.alice.Stat(ctx, f.namespace, client.Query{Path: "file"})
+	require.NoError(t, err)
+	conflict, err := f.alice.Apply(ctx, f.namespace, api.Operation{Op: api.OpPut, Path: "file (conflict)", ConflictOf: original.FileID})
+	require.NoError(t, err)
+	f.requireExitCode(0, f.AdminToken, "cluster", "backup", f.backupPath)
+	_, err = f.Admin.FinalizeUpgrade(ctx)
+	require.NoError(t, err)
+	_, err = f.alice.Apply(ctx, f.namespace, api.Operation{Op: api.OpDelete, FileID: conflict.Files[0].FileID, BaseRevision: conflict.Files[0].Revision})
+	require.NoError(t, err)
+	require.NoError(t, f.Admin.PurgeSuperseded(ctx, f.namespace, client.SupersededPurge{}, func(api.FileInfo) {}))
+	isPurged := func() bool {
+		_, err := f.alice.ReadFile(ctx, f.namespace, "file", 1)
+		return api.GetCode(err) == api.CodePurged
+	}
+	require.True(t, isPurged())
+	gateways, storageNodes := f.ListNodes(node.RoleGateway), f.ListNodes(node.RoleStorage)
+	require.NoError(t, localcluster.ForEachNode(slices.Concat(gateways, storageNodes), (*localcluster.Node).Kill))
+	f.emptyMetadataNodes()
+	f.runRestore(0, f.backupPath)
+
+	// The absent storage node delays the finalization until the gateway has repeated the purge at version 4.
+	f.StartNodes(slices.Concat(gateways, storageNodes[1:])...)
+	_, err = f.alice.Stat(ctx, f.namespace, client.Query{Path: "file"})
+	require.NoError(t, err)
+	f.StartNodes(storageNodes[0])
+	testcluster.WaitUntil(t, "revision 1 is purged again", isPurged)
+}
+
 func TestBackupStartsAgainIfItsCurrentVersionsAreSupersededAndPurged(t *testing.T) {
 	t.Parallel()
 	f, ctx := newFixtureWithOptions(t, eagerGCOptions), t.Context()

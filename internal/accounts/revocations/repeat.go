@@ -61,6 +61,9 @@ func (l *Log) repeatRevocations(ctx context.Context, current *clustermap.Map) {
 	}
 	holders := newCollection(l)
 	defer holders.tasks.Wait()
+	if current.GetClusterVersion() < shard.ExactReplayClusterVersion {
+		holders.tasks.Go(func() { l.repeatPurgesAfterFinalization(ctx, holders) })
+	}
 	if historyID == repeatedHistoryID {
 		reportProgress(nil)
 	} else if holders.waitForQuorum(ctx) == nil {
@@ -69,6 +72,20 @@ func (l *Log) repeatRevocations(ctx context.Context, current *clustermap.Map) {
 		holders.startReplay(func() { l.replayGrants(ctx, append(declined, grants...), reportProgress) })
 	}
 	holders.replayLateAnswers(ctx, historyID, func(late []accounts.Grant) { l.replayGrants(ctx, late, func(map[int]bool) {}) })
+}
+
+// repeatPurgesAfterFinalization completes the purges of superseded versions, of which an earlier cluster version repeats only a part.
+func (l *Log) repeatPurgesAfterFinalization(ctx context.Context, holders *collection) {
+	current, err := l.control.WaitForChange(ctx, 0)
+	for err == nil && current.GetClusterVersion() < shard.ExactReplayClusterVersion {
+		current, err = l.control.WaitForChange(ctx, current.Version)
+	}
+	if grants := l.store.selectGrants(accounts.GrantVersions, func(accounts.Grant) bool { return true }); err == nil && len(grants) > 0 {
+		holders.startReplay(func() {
+			l.addRecord(record{RepeatedHistoryID: noHistoryID}) // A restart must continue the replay.
+			l.revokeGrants(ctx, grants, l.repeatInShard)
+		})
+	}
 }
 
 // replayGrants revokes grants in all groups. It calls reportProgress when the control group has finished, and after each later shard.

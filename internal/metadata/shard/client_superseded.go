@@ -114,6 +114,7 @@ func (c *Client) replaySupersededPurge(ctx context.Context, namespace api.Namesp
 		return err
 	}
 	purge := &journalpb.PurgeSuperseded{Versions: journal.UnpackVersions(revocation.PurgedVersions), BeforeUnixNano: revocation.RevisionUnixNano}
+	purge.RequiresCurrentRules = c.GetClusterVersion() >= ExactReplayClusterVersion
 	for hasMore := len(purge.Versions) > 0; hasMore; {
 		result, err := c.executeSupersededPurge(ctx, Scope{Namespace: namespace, IsAdministrator: true}, purge)
 		if api.GetCode(err) == api.CodeNamespaceNotFound {
@@ -125,3 +126,6 @@ func (c *Client) replaySupersededPurge(ctx context.Context, namespace api.Namesp
 	}
 	return c.FinishNamespacePurges(ctx, namespace)
 }
+
+// ExactReplayClusterVersion is the first in which no reopened conflict or mark prevents the replay of a purge of superseded versions.
+const ExactReplayClusterVersion = 5

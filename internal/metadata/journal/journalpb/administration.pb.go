@@ -489,8 +489,10 @@ type PurgeSuperseded struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Versions       []*SupersededVersion   `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	BeforeUnixNano int64                  `protobuf:"fixed64,2,opt,name=before_unix_nano,json=beforeUnixNano,proto3" json:"before_unix_nano,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Added in version 5. A leader that is still at version 4 refuses the command, instead of applying its own rules.
+	RequiresCurrentRules bool `protobuf:"varint,3,opt,name=requires_current_rules,json=requiresCurrentRules,proto3" json:"requires_current_rules,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PurgeSuperseded) Reset() {
@@ -535,6 +537,13 @@ func (x *PurgeSuperseded) GetBeforeUnixNano() int64 {
 		return x.BeforeUnixNano
 	}
 	return 0
+}
+
+func (x *PurgeSuperseded) GetRequiresCurrentRules() bool {
+	if x != nil {
+		return x.RequiresCurrentRules
+	}
+	return false
 }
 
 var File_internal_metadata_journal_journalpb_administration_proto protoreflect.FileDescriptor
@@ -589,10 +598,11 @@ const file_internal_metadata_journal_journalpb_administration_proto_rawDesc = ""
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
-	"time_check\x18\x03 \x01(\rR\ttimeCheck\"~\n" +
+	"time_check\x18\x03 \x01(\rR\ttimeCheck\"\xb4\x01\n" +
 	"\x0fPurgeSuperseded\x12A\n" +
 	"\bversions\x18\x01 \x03(\v2%.tessera.journal.v1.SupersededVersionR\bversions\x12(\n" +
-	"\x10before_unix_nano\x18\x02 \x01(\x10R\x0ebeforeUnixNanoBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
+	"\x10before_unix_nano\x18\x02 \x01(\x10R\x0ebeforeUnixNano\x124\n" +
+	"\x16requires_current_rules\x18\x03 \x01(\bR\x14requiresCurrentRulesBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_metadata_journal_journalpb_administration_proto_rawDescOnce sync.Once
