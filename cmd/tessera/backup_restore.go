@@ -155,7 +155,7 @@ func (o *repositoryRestoreOptions) restoreOntoNodes(ctx context.Context, directo
 	}
 	target := restore.Target{Spec: plan.buildSpec(token), FormerNodes: metadata.FormerNodes{HasNewAuthority: plan.IsForRestore}, StoreToken: func(token string) error {
 		tokenPath := filepath.Join(directory, adminTokenFileName)
-		fmt.Fprintf(os.Stderr, "The token in %s is no administrator's in this point, so a new one replaces it.\n", tokenPath)
+		fmt.Fprintf(os.Stderr, "The former cluster may have revoked the token in %s, so a new one replaces it.\n", tokenPath)
 		return atomicfile.WriteBytes(tokenPath, 0o600, []byte(token+"\n"))
 	}}
 	if storageNodeCount > 0 {

@@ -41,6 +41,17 @@ const (
 // IsPurge reports whether the repetition of a grant of this kind destroys data.
 func (k GrantKind) IsPurge() bool { return k == GrantFile || k == GrantVersions }
 
+// OutlastsRestorePoint reports whether a revocation of this kind stays in effect when an earlier restore point is restored. Those of
+// credentials and accounts do. The others may be the damage that the restore repairs, and an administrator cannot always undo them.
+func (k GrantKind) OutlastsRestorePoint() bool {
+	switch k {
+	case GrantDevice, GrantSession, GrantDerived, GrantLink, GrantInvitation, GrantIdentity, GrantEnabled, GrantAdministrator:
+		return true
+	default:
+		return false
+	}
+}
+
 // Grant identifies one period of access. Access that is given again is another Grant,
 // so the revocation of a Grant can be repeated at any time, in any history.
 type Grant struct {
@@ -74,10 +85,15 @@ func newDeviceGrant(device *Device) Grant {
 	return Grant{Kind: GrantDevice, User: device.User, ID: device.Id}
 }
 
+// ListAdministratorGrants returns the grants that make user an enabled administrator.
+func ListAdministratorGrants(user *User) []Grant {
+	return []Grant{newEnabledGrant(user), newAdministratorGrant(user)}
+}
+
 // CanAdminister reports whether user is an enabled administrator, also after the repetition of revoked. user may be nil.
 func CanAdminister(user *User, revoked []Grant) bool {
 	return user.GetIsAdministrator() && !user.IsDisabled && !slices.ContainsFunc(revoked, func(grant Grant) bool {
-		return grant == newEnabledGrant(user) || grant == newAdministratorGrant(user)
+		return slices.Contains(ListAdministratorGrants(user), grant)
 	})
 }
 

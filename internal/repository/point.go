@@ -182,6 +182,28 @@ func (p *Point) ListRevocations(ctx context.Context) (grants []accounts.Grant, e
 	return grants, err
 }
 
+// ListLaterRevocations returns those of the newest intact point after p that outlast a restore of p.
+func (p *Point) ListLaterRevocations(ctx context.Context) ([]accounts.Grant, error) {
+	entries, err := p.repository.listPointEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range slices.Backward(entries) {
+		if entry.id == p.ID {
+			break
+		}
+		var grants []accounts.Grant
+		later, err := p.repository.readPoint(ctx, entry)
+		if err == nil {
+			grants, err = later.ListRevocations(ctx)
+		}
+		if _, isDamaged := errors.AsType[*DamageError](err); !isDamaged {
+			return slices.DeleteFunc(grants, func(grant accounts.Grant) bool { return !grant.Kind.OutlastsRestorePoint() }), err
+		}
+	}
+	return nil, nil
+}
+
 // newReferenceCollector returns a visitor of a group's pairs that adds the blocks which they reference to references.
 func newReferenceCollector(group int, references *externalsort.Sorter) func(key, value []byte) error {
 	var parser journal.ExportedReferenceParser

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
@@ -80,6 +81,52 @@ func TestRepositoryRestoreHasExactlyTheAccessAndFilesOfItsPoint(t *testing.T) {
 		require.NoError(t, removedGateway.Start())
 		testcluster.WaitUntil(t, "the gateway is refused", func() bool { return strings.Contains(removedGateway.ReadLogTail(20), "was removed") })
 	})
+}
+
+// The operator's user is disabled too, as an attacker with another administrator's token would do.
+func TestRepositoryRestoreRepeatsTheRevocationsThatAGatewayHasKept(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixtureWithOptions(t, localcluster.Options{StorageNodeCount: 3, GatewayCount: 1}), t.Context()
+	_, err := f.Admin.CreateAdministrator(ctx, "ada")
+	require.NoError(t, err)
+	ada, stolen, leaver := f.CreateDevice("ada", "laptop"), f.CreateDevice("bob", "laptop"), f.CreateDevice("leaver", "laptop")
+	host := newBackupHost(t, t.TempDir(), nil).withCluster(&f.Manifest, f.createBackupToken())
+	host.runBackup()
+	require.NoError(t, f.Admin.RevokeDevice(ctx, "bob", stolen.ID))
+	for _, user := range []string{"leaver", "admin"} {
+		_, err = ada.UpdateUser(ctx, user, api.UpdateUserRequest{IsDisabled: new(true)})
+		require.NoError(t, err)
+	}
+
+	operator := f.Connect(f.restoreWithOriginalDirectory(host))
+	f.StartNodes(f.ListNodes(node.RoleGateway)...)
+	_, err = f.alice.GetNamespace(ctx, f.namespace)
+	require.NoError(t, err)
+	for _, revoked := range []*client.Client{stolen.Client, leaver.Client} {
+		_, err = revoked.ListNamespaces(ctx)
+		require.Equal(t, api.CodeUnauthenticated, api.GetCode(err))
+	}
+	_, err = operator.ListUsers(ctx)
+	require.NoError(t, err)
+}
+
+func TestRestoreOfAnEarlierPointRepeatsTheRevocationsOfALaterOne(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixtureWithOptions(t, localcluster.Options{StorageNodeCount: 3, GatewayCount: 1}), t.Context()
+	stolen, bob := f.CreateDevice("bob", "stolen"), f.CreateDevice("bob", "laptop")
+	require.NoError(t, f.alice.SetMember(ctx, f.namespace, "bob", api.RoleEditor))
+	host := newBackupHost(t, t.TempDir(), nil).withCluster(&f.Manifest, f.createBackupToken())
+	earlier := host.runBackup()
+	require.NoError(t, f.Admin.RevokeDevice(ctx, "bob", stolen.ID))
+	require.NoError(t, f.alice.RemoveMember(ctx, f.namespace, "bob"))
+	host.runBackup()
+	require.NoError(t, f.Kill())
+
+	restored := host.restoreLocally(t.TempDir(), "--point", earlier.ID)
+	_, err := restored.connect(bob.Token).GetNamespace(ctx, f.namespace)
+	require.NoError(t, err)
+	_, err = restored.connect(stolen.Token).GetNamespace(ctx, f.namespace)
+	require.Equal(t, api.CodeUnauthenticated, api.GetCode(err))
 }
 
 func TestRepositoryRestoreWithANewAuthorityKeepsTheAdministratorDemoted(t *testing.T) {

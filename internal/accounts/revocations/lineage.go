@@ -6,8 +6,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// A restore from a repository undoes the revocations and purges after its point, but a node of the former cluster may keep
-// its data directory or still run. Each holder therefore discards its grants when its map has a new clustermap.RevocationLineage,
+// A restore from a repository undoes the purges and the changes of members after its point, but a node of the former cluster may keep
+// its data directory or still run. Each holder therefore discards those grants when its map has a new clustermap.RevocationLineage,
 // and grants move only between nodes whose maps have the same one.
 
 // lineageField is the part of a request that names the sender's lineage.
@@ -20,7 +20,7 @@ func newLineageField(current *clustermap.Map) lineageField {
 	return lineageField{new(current.GetRevocationLineage())}
 }
 
-// enterLineage returns the lineage of the node's map. The store then has no grant from before that lineage.
+// enterLineage returns the lineage of the node's map. The store then has only the earlier grants that outlast a restore point.
 func (h *Holder) enterLineage() lineageField {
 	h.lineageMutex.Lock()
 	defer h.lineageMutex.Unlock()
@@ -34,7 +34,7 @@ func (h *Holder) enterLineageLocked() lineageField {
 		wait.SendSignal(h.flushRequested)
 	}
 	if discardedCount > 0 {
-		h.logger.Warn("the cluster was restored from a repository, so the revocations of the former cluster were discarded", "count", discardedCount)
+		h.logger.Warn("the cluster was restored from a repository, so the former cluster's purges and removals of members were discarded", "count", discardedCount)
 	}
 	return newLineageField(current)
 }

@@ -27,27 +27,29 @@ func TestHolderDiscardsItsGrantsOnlyInANewLineage(t *testing.T) {
 		{"second repository restore", "second", false},
 	} {
 		holder.addRecord(record{Revoked: purgedFile})
+		holder.addRecord(record{Revoked: revokedLink})
 		holder.addRecord(record{RepeatedHistoryID: current.HistoryID})
 		current = newLineageMap(step.historyID, step.lineage)
 		page, err := holder.listGrants(t.Context(), listRequest{lineageField: newLineageField(&current)})
 		require.NoError(t, err)
-		require.Equal(t, step.isKept, len(page.Grants) == 1, step.historyID)
+		require.Equal(t, step.isKept, len(page.Grants) == 2, step.historyID)
 
 		_, err = holder.store.flush()
 		require.NoError(t, err)
 		holder.store, err = openStore(holder.store.path, maxCountPerKind)
 		require.NoError(t, err)
 		require.Equal(t, step.isKept, holder.store.containsGrant(purgedFile), step.historyID)
+		require.True(t, holder.store.containsGrant(revokedLink), step.historyID)
 	}
 }
 
 func TestHolderKeepsTheGrantsThatAnEarlierReleaseStoredInItsLineage(t *testing.T) {
 	current := newLineageMap("restored", "first")
 	holder := newUnconnectedLog(t, &current, maxCountPerKind).Holder
-	holder.addRecord(record{Revoked: revokedLink})
+	holder.addRecord(record{Revoked: purgedFile})
 	holder.addRecord(record{RepeatedHistoryID: current.HistoryID})
 	holder.enterLineage()
-	require.True(t, holder.store.containsGrant(revokedLink))
+	require.True(t, holder.store.containsGrant(purgedFile))
 }
 
 func TestHolderExchangesNoGrantsWithAnotherLineage(t *testing.T) {

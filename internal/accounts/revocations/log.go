@@ -6,7 +6,7 @@
 //  3. In a new history, the Log of each gateway collects the grants of all holders and revokes them again.
 //     The gateway serves the accounts, and each shard, only after that.
 //
-// A restore from a repository starts a lineage, in which only the grants of its point and later ones apply.
+// A restore from a repository starts a lineage, which has the grants of its point, and the later ones of credentials and accounts.
 // journal/revocation-outbox.md has the alternatives, and how to add a kind of access.
 package revocations
 

@@ -65,6 +65,14 @@ func SelectRepeatedGrants(grants []accounts.Grant, current *clustermap.Map) (rep
 	return repeated
 }
 
+// ListAdministratorDigests returns the keys in clustermap.Map.RetainedGrants that keep user an enabled administrator.
+func ListAdministratorDigests(user *accounts.User) (digests []uint64) {
+	for _, grant := range accounts.ListAdministratorGrants(user) {
+		digests = append(digests, computeDigest(grant))
+	}
+	return digests
+}
+
 // waitForRestore returns nil once no restore from a repository is pending. Until then the cluster lacks blocks and revocations.
 func (l *Log) waitForRestore(ctx context.Context, current *clustermap.Map) (err error) {
 	if pointID := current.GetPendingRestore(); pointID != "" {

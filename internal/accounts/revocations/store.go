@@ -112,7 +112,7 @@ func (s *store) addRecord(added record) {
 	s.version++
 }
 
-// enterLineage discards the grants of another lineage, unless they were repeated in historyID, which is a history of this one.
+// enterLineage discards the grants of another lineage that do not outlast a restore point, unless they were repeated in historyID, which is a history of this one.
 // An earlier release does not store the lineage. The empty lineage keeps all grants, because a metadata restore can return to it.
 func (s *store) enterLineage(lineage, historyID string) (discardedCount int, hasChanged bool) {
 	s.mutex.Lock()
@@ -122,8 +122,9 @@ func (s *store) enterLineage(lineage, historyID string) (discardedCount int, has
 	}
 	if s.repeatedHistoryID != historyID {
 		discardedCount, s.repeatedHistoryID, s.unwritten = len(s.versionByGrant), "", nil
-		clear(s.versionByGrant)
-		clear(s.grantsByKind)
+		maps.DeleteFunc(s.versionByGrant, func(grant accounts.Grant, _ uint64) bool { return !grant.Kind.OutlastsRestorePoint() })
+		maps.DeleteFunc(s.grantsByKind, func(kind accounts.GrantKind, _ []accounts.Grant) bool { return !kind.OutlastsRestorePoint() })
+		discardedCount -= len(s.versionByGrant)
 	}
 	s.lineage, s.isLineageUnwritten = lineage, true
 	s.version++

@@ -9,6 +9,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -183,6 +184,11 @@ func (j *Job) finishRestore(ctx context.Context, pool *rpc.Pool, cluster *admin.
 	if err != nil {
 		return "", err
 	}
+	laterGrants, err := j.Point.ListLaterRevocations(ctx)
+	if err != nil {
+		return "", err
+	}
+	grants = append(grants, laterGrants...)
 	if err := retryStep(ctx, func(error) bool { return true }, func(ctx context.Context) error {
 		return revocations.RestoreGrants(ctx, pool, cluster.Map(), grants)
 	}); err != nil {
@@ -205,19 +211,26 @@ func (j *Job) finishRestore(ctx context.Context, pool *rpc.Pool, cluster *admin.
 	return operatorUser, cluster.FinishRestore(ctx)
 }
 
-// admitOperator gives the operator a token that works after the repetition of revoked, and returns its user.
-func (j *Job) admitOperator(ctx context.Context, cluster *admin.Operator, target Target, revoked []accounts.Grant) (user string, err error) {
+// admitOperator gives the operator a token that works after the repetition of revoked, and returns its user. A gateway that has
+// kept its data directory may know later revocations, which may be an attacker's, so the token is new and the user's rights are retained.
+func (j *Job) admitOperator(ctx context.Context, cluster *admin.Operator, target Target, revoked []accounts.Grant) (name string, err error) {
 	token := target.Spec.AdministratorToken
-	if user, err = cluster.FindAdministrator(ctx, token, revoked); user != "" || err != nil {
-		return user, err
-	}
-	if !target.HasNewAuthority { // The former cluster may have revoked the token, and deleted its record since.
+	if !target.HasNewAuthority {
 		token = accounts.NewToken()
 		if err := target.StoreToken(token); err != nil {
 			return "", err
 		}
 	}
-	return cluster.AddOperatorToken(ctx, token, revoked)
+	user, err := cluster.FindAdministrator(ctx, token, revoked)
+	if user == nil && err == nil {
+		if err = cluster.AddOperatorToken(ctx, token, revoked); err == nil {
+			user, err = cluster.FindAdministrator(ctx, token, nil)
+		}
+	}
+	if err != nil || user == nil {
+		return "", cmp.Or(err, errors.New("the new token has no administrator's rights"))
+	}
+	return user.Name, cluster.RetainGrants(ctx, revocations.ListAdministratorDigests(user))
 }
 
 // retryStep repeats step for stepTimeout after its first failure. An attempt has its own timeouts, and may take long on a slow link.
