@@ -15,8 +15,9 @@ type NamespaceSummary struct {
 	Seq  Seq         `json:"seq"`
 	// ChangedAt is the time of the last journal entry.
 	ChangedAt time.Time `json:"changed_at,omitzero"`
-	// MemberCount counts the users with a membership of their own, and each of Groups once.
+	// MemberCount counts each group once, also a deleted one. UserCount has only the users with a membership of their own.
 	MemberCount int `json:"member_count"`
+	UserCount   int `json:"user_count,omitempty"`
 	// Owners has at most three users, and DisabledOwners those of them who cannot sign in.
 	Owners         []string `json:"owners"`
 	DisabledOwners []string `json:"disabled_owners,omitempty"`

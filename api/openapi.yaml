@@ -3625,7 +3625,8 @@ components:
         name: {type: string}
         seq: {$ref: "#/components/schemas/Seq"}
         changed_at: {type: string, format: date-time, description: The time of the last journal entry.}
-        member_count: {type: integer, description: "The users with a membership of their own, and each of `groups` once."}
+        member_count: {type: integer, description: "It counts each group once, also a deleted one."}
+        user_count: {type: integer, description: The users with a membership of their own.}
         owners: {type: array, description: At most three users., items: {type: string}}
         disabled_owners: {type: array, description: Those of `owners` who cannot sign in., items: {type: string}}
         groups: {type: array, description: Ordered by name., items: {$ref: "#/components/schemas/GroupMember"}}

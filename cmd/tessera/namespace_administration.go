@@ -81,13 +81,13 @@ func formatOwners(summary api.NamespaceSummary) string {
 
 func formatMemberCounts(summary api.NamespaceSummary) string {
 	if len(summary.Groups) == 0 {
-		return fmt.Sprint(summary.MemberCount)
+		return fmt.Sprint(cmp.Or(summary.UserCount, summary.MemberCount)) // A gateway of version 4 reports only the latter.
 	}
 	groupMemberCount := 0
 	for _, group := range summary.Groups {
 		groupMemberCount += group.MemberCount
 	}
-	return fmt.Sprintf("%d, and %d in groups", summary.MemberCount-len(summary.Groups), groupMemberCount)
+	return fmt.Sprintf("%d, and %d in groups", summary.UserCount, groupMemberCount)
 }
 
 func formatDisabledNote(isDisabled bool) string {

@@ -56,9 +56,7 @@ func (h namespaceEndpoints) addAccountDetails(ctx context.Context, summary *api.
 			summary.DisabledOwners = append(summary.DisabledOwners, owner)
 		}
 	}
-	userCount := summary.MemberCount - len(summary.Groups)
 	summary.Groups, err = h.nameGroupMembers(ctx, summary.Groups, true)
-	summary.MemberCount = userCount + len(summary.Groups) // Deleted groups are omitted.
 	return err
 }
 

@@ -32,10 +32,9 @@ func decodeSummary(compact *journalpb.NamespaceSummary) api.NamespaceSummary {
 		ID: api.NamespaceID(compact.Namespace), Name: compact.Name, Seq: api.Seq(compact.Seq), MemberCount: int(compact.MemberCount),
 		Owners: append([]string{}, compact.Owners...), IsArchived: compact.IsArchived, QuotaBytes: compact.Accounting.GetQuotaBytes(),
 	}
+	summary.UserCount = summary.MemberCount - len(compact.GroupIds)
 	for index, role := range compact.GroupRoles {
-		if role == "" { // The membership has expired.
-			summary.MemberCount--
-		} else {
+		if role != "" { // The membership has not expired.
 			summary.Groups = append(summary.Groups, api.GroupMember{ID: api.GroupID(compact.GroupIds[index]), Role: api.Role(role)})
 		}
 	}

@@ -26,9 +26,9 @@ const formatOwners = ({owners, disabled_owners = [], groups = []}) => [
   ...groups.filter(({role}) => role === 'owner').map(({name}) => `${name} (group)`),
 ].join(', ');
 
-function formatMemberCounts({member_count, groups = []}) {
+function formatMemberCounts({member_count, user_count = member_count, groups = []}) {
   const groupMemberCount = groups.reduce((sum, group) => sum + (group.member_count ?? 0), 0);
-  return (member_count - groups.length).toLocaleString() + (groups.length ? `, and ${groupMemberCount.toLocaleString()} in groups` : '');
+  return user_count.toLocaleString() + (groups.length ? `, and ${groupMemberCount.toLocaleString()} in groups` : '');
 }
 
 function createListView(member) {
