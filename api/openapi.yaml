@@ -4018,7 +4018,7 @@ components:
       required: [events, has_more]
       properties:
         last_seq: {type: integer, format: int64, description: The seq of the newest event of the log.}
-        previous_seq: {type: integer, format: int64, description: The seq of the newest event that precedes the page. Seqs skip a range in each new history.}
+        previous_seq: {type: integer, format: int64, description: The seq of the newest event that precedes the page. Seqs skip a range after a restore or a forced recovery.}
         events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
         has_more: {type: boolean}
     Ref:

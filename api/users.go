@@ -91,7 +91,7 @@ type AuditPage struct {
 	HasMore bool         `json:"has_more"`
 	// LastSeq is that of the newest event of the log.
 	LastSeq uint64 `json:"last_seq,omitempty"`
-	// PreviousSeq is that of the newest event that precedes the page. Seqs skip a range in each new history.
+	// PreviousSeq is that of the newest event that precedes the page. Seqs skip a range after a restore or a forced recovery.
 	PreviousSeq uint64 `json:"previous_seq,omitempty"`
 }
 

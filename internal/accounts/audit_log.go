@@ -77,9 +77,13 @@ func dropOldestAuditEvent(batch kv.ReadWriter, lastSeq uint64) {
 // auditSeqBitsPerHistory keeps seqs below 2^53. History numbers also grow with the seconds between two histories.
 const auditSeqBitsPerHistory = 22
 
-// SkipAuditSeqs makes the next seq exceed those of the histories before historyNumber, whose readers hold cursors of lost events.
-func SkipAuditSeqs(batch kv.ReadWriter, historyNumber uint64) {
-	if lastSeq, floor := records.ReadCounter(batch, keyAuditSeq), historyNumber<<auditSeqBitsPerHistory; lastSeq < floor {
+// GetAuditSeqFloor exceeds the seqs of the histories before historyNumber, whose readers may hold cursors of lost events.
+// The proposer of the first event after such a loss makes it the Seq of Command.AuditEvent.
+func GetAuditSeqFloor(historyNumber uint64) uint64 { return historyNumber << auditSeqBitsPerHistory }
+
+// SkipAuditSeqs makes the next seq exceed floor.
+func SkipAuditSeqs(batch kv.ReadWriter, floor uint64) {
+	if lastSeq := records.ReadCounter(batch, keyAuditSeq); lastSeq < floor {
 		records.WriteCounter(batch, keySkippedAuditSeqs, records.ReadCounter(batch, keySkippedAuditSeqs)+floor-lastSeq)
 		records.WriteCounter(batch, keyAuditSeq, floor)
 	}

@@ -83,9 +83,7 @@ func TestAuditLogDropsItsOldestEventAtTheLimit(t *testing.T) {
 }
 
 func TestAuditLogSkipsTheSeqsOfEarlierHistoriesAndKeepsItsLimit(t *testing.T) {
-	const historyNumber = 7
-	const floor = historyNumber << auditSeqBitsPerHistory
-	store := kv.NewMemory()
+	store, floor := kv.NewMemory(), GetAuditSeqFloor(7)
 	appendAndListSeqs := func() (seqs []uint64) {
 		ApplyAuditEvents(store, &controlpb.Command{FormatVersion: 5, AuditEvent: &AuditEvent{}})
 		for _, event := range records.Scan[AuditEvent](store, prefixAuditEvent, prefixAuditEvent, records.NoLimit) {
@@ -94,9 +92,9 @@ func TestAuditLogSkipsTheSeqsOfEarlierHistoriesAndKeepsItsLimit(t *testing.T) {
 		return seqs
 	}
 	appendAndListSeqs()
-	SkipAuditSeqs(store, historyNumber)
+	SkipAuditSeqs(store, floor)
 	require.Equal(t, []uint64{1, floor + 1}, appendAndListSeqs())
-	SkipAuditSeqs(store, historyNumber)
+	SkipAuditSeqs(store, floor)
 	records.WriteCounter(store, keyAuditSeq, floor+maxAuditEvents-2)
 	require.Equal(t, []uint64{1, floor + 1, floor + maxAuditEvents - 1}, appendAndListSeqs())
 	require.Equal(t, []uint64{floor + 1, floor + maxAuditEvents - 1, floor + maxAuditEvents}, appendAndListSeqs())

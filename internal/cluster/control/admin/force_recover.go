@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/mapedit"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -59,7 +62,9 @@ func (c *Client) ForceRecover(ctx context.Context, idempotencyKey string, option
 // BuildRecoveryCommands returns the encoded commands that the control group applies atomically with its forced
 // recovery: its audit event, and the recent revocations that the survivors may lack.
 func (c *Client) BuildRecoveryCommands(ctx context.Context, survey *clusterstatus.Survey) ([][]byte, error) {
-	commands := []*controlpb.Command{{AuditEvent: &accounts.AuditEvent{Action: "cluster.recover_control_group", Target: "cluster"}}}
+	historyNumber := max(survey.Map.GetHistoryNumber()+1, mapedit.NewBuilder(survey.Map, time.Now()).GetClockVersion()>>clustermap.HistoryNumberShift)
+	event := &accounts.AuditEvent{Action: "cluster.recover_control_group", Target: "cluster", Seq: accounts.GetAuditSeqFloor(historyNumber)}
+	commands := []*controlpb.Command{{AuditEvent: event}}
 	var encodedCommands [][]byte
 	for _, command := range append(commands, c.agent.Accounts.ReadRecentRevocations(ctx, survey.Map)...) {
 		command.FormatVersion, command.UnixMs = survey.Map.GetClusterVersion(), c.agent.Clock.Now().UnixMilli()

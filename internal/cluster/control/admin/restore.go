@@ -47,7 +47,7 @@ func InitializeFromBackup(ctx context.Context, router *route.Router, backedUp, m
 		RequestId:  rand.Text(),
 		UnixMs:     now.UnixMilli(),
 		MapDelta:   first.ComputeDelta(&clustermap.Map{}),
-		AuditEvent: &accounts.AuditEvent{Action: "cluster.restore", Target: first.HistoryID, Detail: "backup " + backupID},
+		AuditEvent: &accounts.AuditEvent{Action: "cluster.restore", Target: first.HistoryID, Detail: "backup " + backupID, Seq: accounts.GetAuditSeqFloor(first.GetHistoryNumber())},
 	}, func(command *controlpb.Command) error {
 		return router.Call(ctx, control.GroupID, control.MethodExecute, command, nil)
 	})

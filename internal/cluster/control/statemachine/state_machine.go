@@ -156,9 +156,6 @@ func (m *Machine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any {
 			return err
 		}
 	}
-	if (command.MapDelta != nil || command.DeltaFragment != nil) && m.state.clusterRecord.GetFinalizedVersion() >= 5 {
-		accounts.SkipAuditSeqs(batch, m.state.Version>>clustermap.HistoryNumberShift)
-	}
 	accountBatch := &kv.UndoBatch{ReadWriter: batch}
 	accountVersion, err := accounts.ApplyCommand(accountBatch, m.state.AccountVersion, &command)
 	if err != nil && command.FormatVersion >= 3 {
@@ -172,6 +169,9 @@ func (m *Machine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any {
 	}
 	if err != nil {
 		return err
+	}
+	if floor := command.AuditEvent.GetSeq(); floor > 0 && m.state.clusterRecord.GetFinalizedVersion() >= 5 {
+		accounts.SkipAuditSeqs(batch, floor)
 	}
 	accounts.ApplyAuditEvents(batch, &command)
 	receipt := &controlpb.Receipt{UnixMs: command.UnixMs, RequestDigest: command.RequestDigest, Salt: command.Salt}
