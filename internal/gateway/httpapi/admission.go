@@ -64,8 +64,31 @@ func (c *call) classifyDownload(ctx context.Context, byteCount int64) (context.C
 		return ctx, nil
 	}
 	c.slot.Release()
-	c.admission.Class = class
+	c.admission.Class, c.admission.Tenant = class, c.handler.members.selectTenant(c)
 	return c.acquireSlot(ctx, admission.Credit{})
+}
+
+// admitAsMember follows the access check of a download. It admits a bulk download again if that has not yet counted toward
+// its namespace's share, because it may last for hours, and the members together could otherwise take every request slot.
+func (c *call) admitAsMember(ctx context.Context) error {
+	if c.admission.Class == workclass.Interactive || c.hasResponded {
+		return nil
+	}
+	c.handler.members.recordOutcome(c, nil)
+	tenant := c.handler.members.selectTenant(c)
+	if tenant == c.admission.Tenant {
+		return nil
+	}
+	c.slot.Release()
+	c.admission.Tenant = tenant
+	_, err := c.acquireSlot(ctx, admission.Credit{})
+	return err
+}
+
+// classifyMemberDownload is classifyDownload after the access check, so that the request also waits within its namespace's share.
+func (c *call) classifyMemberDownload(ctx context.Context, byteCount int64) (context.Context, error) {
+	c.handler.members.recordOutcome(c, nil)
+	return c.classifyDownload(ctx, byteCount)
 }
 
 func (h *Handler) describeRequest(route *endpoint, call *call) admission.Request {

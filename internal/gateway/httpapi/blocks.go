@@ -130,6 +130,9 @@ func (h fileEndpoints) serveBlocks(ctx context.Context, call *call, refs block.L
 
 // streamBlocks calls send with a sink that passes each block to write. See downloadAccess for checkAccess.
 func (c *call) streamBlocks(ctx context.Context, checkAccess func(context.Context) error, write func(block.Ref, []byte) error, send func(files.Sink) error) error {
+	if err := c.admitAsMember(ctx); err != nil {
+		return err
+	}
 	c.download = c.startDownloadAccess(ctx, checkAccess)
 	defer c.download.stop()
 	err := send(files.Sink{CheckAccess: checkAccess, Write: func(ref block.Ref, data []byte) error {

@@ -31,7 +31,7 @@ func (h fileEndpoints) readRange(ctx context.Context, call *call) error {
 		return api.NewProblem(api.CodeInvalidRequest, "start is %d and end is %d, expected start < end <= %d", start, end, file.Size)
 	}
 	response := fileResponse{call: call, etag: formatETag(file.Revision), fileSize: file.Size, selected: byteRange{int64(start), int64(end)}}
-	if ctx, err = call.classifyDownload(ctx, int64(end-start)); err != nil {
+	if ctx, err = call.classifyMemberDownload(ctx, int64(end-start)); err != nil {
 		return err
 	}
 	checkAccess := func(ctx context.Context) error { return h.checkContentAccess(ctx, call, parsed.selector) }

@@ -77,7 +77,7 @@ func (h *Handler) serveFile(ctx context.Context, call *call, selector shard.Sele
 		response.writeHeader()
 		return nil
 	}
-	if ctx, err = call.classifyDownload(ctx, response.selected.end-response.selected.start); err != nil {
+	if ctx, err = call.classifyMemberDownload(ctx, response.selected.end-response.selected.start); err != nil {
 		return err
 	}
 	checkAccess := func(ctx context.Context) error { return h.checkContentAccess(ctx, call, opened) }
