@@ -242,6 +242,9 @@ func (r *pinRound) pinRefs(refs block.List, mode chain.PinMode) {
 }
 
 func (r *pinRound) pinBatch(batch block.List, mode chain.PinMode) (chain.PinResult, error) {
+	// A pin copies under-replicated blocks for as long as the disks make progress.
+	r.request.Monitor.SuspendTimeout()
+	defer r.request.Monitor.ResumeTimeout()
 	if mode == chain.PinVerified {
 		return r.verifyBatch(batch)
 	}

@@ -46,3 +46,19 @@ func TestDownloadSuspendsItsTimeoutOnlyWhileItWaitsForStorage(t *testing.T) {
 		require.EqualValues(t, 1, countWhileWaiting.Load())
 	})
 }
+
+// It is the regression test of X142. A pin copies under-replicated blocks, which storage bounds by its own timeout.
+func TestPinSuspendsTheTimeoutOfItsRequest(t *testing.T) {
+	for _, mode := range []chain.PinMode{chain.PinFromMemory, chain.PinVerified} {
+		var monitor suspensionMonitor
+		var suspensionCountInPin int32
+		round := (&Service{verifications: newVerificationCache()}).newPinRound(t.Context(), Request{Monitor: &monitor})
+		round.pinBlocks = func(context.Context, []block.Ref, chain.PinMode) (chain.PinResult, error) {
+			suspensionCountInPin = monitor.suspensionCount.Load()
+			return chain.PinResult{}, nil
+		}
+		round.pinRefs(block.List{block.New([]byte("data")).Ref}, mode)
+		require.EqualValues(t, 1, suspensionCountInPin, "mode %d", mode)
+		require.Zero(t, monitor.suspensionCount.Load())
+	}
+}
