@@ -146,7 +146,7 @@ func (c *Client) readFromHolders(ctx context.Context, request readRequest, holde
 				absence = errUnreadable
 			}
 		case <-timer.C:
-			isOverdue := c.isReadOverdue(&c.readCredits[class], firstStartTime)
+			isOverdue := isReadOverdue(&c.readCredits[class], pool, firstStartTime)
 			if time.Until(deadline) <= 0 && (isOverdue || !c.mayExtendDeadline(deadline)) {
 				return nil, errTimeout
 			}

@@ -2,6 +2,8 @@ package chain
 
 import (
 	"time"
+
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 const (
@@ -17,9 +19,9 @@ type readHedgeLimiter struct {
 	budget byteBudget
 }
 
-// isReadOverdue reports whether a node, and not the link, delays a large read that was sent at startTime.
-func (c *Client) isReadOverdue(queue *creditQueue, startTime time.Time) bool {
-	return queue.isOvertaken(startTime) || time.Since(startTime) >= minOverdueReadAge && !c.reads.pool.IsReceiving(minOverdueReadAge)
+// isReadOverdue reports whether a node, and not the link, delays a large read that was sent on pool at startTime.
+func isReadOverdue(queue *creditQueue, pool *rpc.Pool, startTime time.Time) bool {
+	return queue.isOvertaken(startTime) || time.Since(startTime) >= minOverdueReadAge && !pool.IsReceiving(minOverdueReadAge)
 }
 
 // admitHedge reports whether a read of size bytes may ask another holder. The budget is not used while reads wait in queue for the link.

@@ -83,3 +83,25 @@ func TestReadsBeyondTheHedgeBudgetBypassTwoPausedHolders(t *testing.T) {
 		require.Less(t, cluster.measureConcurrentReads(blocks), 2*minOverdueReadAge)
 	})
 }
+
+// It is the regression test of X141. The hedge budget is used up, and a download keeps the connections of bulk reads busy.
+func TestInteractiveReadBypassesTwoHungDisksDuringADownload(t *testing.T) {
+	runWithTopology(t, TopologyChain, func(t *testing.T, cluster *testCluster) {
+		const downloadSeconds, bulkSize = 5, 4 << 20
+		requested, downloaded := cluster.writeBlocks(1, 2*maxFreeHedgeSize)[0], cluster.writeBlocks(1, bulkSize)[0]
+		cluster.throttleLane(&cluster.client.reads, rate.NewLimiter(bulkSize/downloadSeconds, 32<<10))
+		var download sync.WaitGroup
+		defer download.Wait()
+		download.Go(func() { cluster.requireReadable([]Block{downloaded}) })
+		time.Sleep(time.Second)
+		cluster.client.readHedges.budget.used.Add(maxHedgedReadBytes)
+		for _, hung := range cluster.client.getView().locateHolders(requested.Hash).orderForRead(requested.Hash, false)[:2] {
+			cluster.nodes[hung.ID].disk.ReadDelay.Store(int64(30 * time.Second))
+		}
+		startTime := time.Now()
+		data, err := cluster.client.ReadSpan(t.Context(), requested.Ref(), Span{End: maxFreeHedgeSize + PieceSize})
+		require.NoError(t, err)
+		require.Equal(t, requested.Data[:maxFreeHedgeSize+PieceSize], data)
+		require.Less(t, time.Since(startTime), 2*minOverdueReadAge)
+	})
+}
