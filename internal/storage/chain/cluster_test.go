@@ -23,6 +23,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 	"github.com/tessera-drive/tessera/internal/storage/segment/segmenttest"
 	"github.com/tessera-drive/tessera/internal/testing/simnet"
+	"github.com/tessera-drive/tessera/internal/transport/latency"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -123,6 +124,7 @@ func (c *testCluster) openStore(disk vfs.FS) *segment.Store {
 func (c *testCluster) startNode(id string, disk *segmenttest.Disk) {
 	runtime, closePools := c.newRuntime(id)
 	started := &testNode{disk: disk, store: c.openStore(disk), server: runtime.Server, clusterMap: c.newCachedMap()}
+	latency.HandleProbes(runtime.Server, nil, nil)
 	started.service = RegisterService(runtime, NewGuard(id, started.clusterMap), started.store)
 	ctx, cancel := context.WithCancel(context.Background())
 	listener := c.network.Listen(id)

@@ -63,7 +63,9 @@ type ticket struct {
 	isAdmitted bool
 	// overlapCount is the queue's value before the admission.
 	overlapCount uint64
-	admitted     chan struct{}
+	// windowBytes is the queue's usedWindow after the admission.
+	windowBytes int64
+	admitted    chan struct{}
 }
 
 func (t *ticket) addCharge(health *nodeHealth, byteCount int64) {
@@ -83,6 +85,7 @@ type creditQueue struct {
 	mutex sync.Mutex
 	// The link window is initialLinkWindow plus addedWindow.
 	addedWindow, usedWindow int64
+	yield                   yieldWindow
 	// baseLatency is the lowest latency since that of the last request that was alone. A smaller window cannot reduce it.
 	baseLatency time.Duration
 	// overlapCount counts the admissions with at least minLinkWindow in flight. A request was alone if none lies in its lifetime.
@@ -166,7 +169,11 @@ func (q *creditQueue) removeWaiterLocked(index int) {
 	q.waiters = slices.Delete(q.waiters, index, index+1)
 }
 
-func (q *creditQueue) hasWindowLocked() bool { return q.usedWindow < initialLinkWindow+q.addedWindow }
+func (q *creditQueue) getLinkWindowLocked() int64 { return initialLinkWindow + q.addedWindow }
+
+func (q *creditQueue) hasWindowLocked() bool {
+	return q.usedWindow < q.yield.getLimit(q.getLinkWindowLocked())
+}
 
 // hasWaiters reports whether requests wait for credit or for the link window.
 func (q *creditQueue) hasWaiters() bool {
@@ -201,6 +208,7 @@ func (q *creditQueue) admitLocked(admitted *ticket, now time.Time) {
 		q.overlapCount++
 	}
 	q.usedWindow += admitted.byteCount
+	admitted.windowBytes = q.usedWindow
 	for _, charged := range admitted.charges {
 		charged.health.credits[q.class].usedBytes += charged.byteCount
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/workclass"
+	"github.com/tessera-drive/tessera/internal/transport/latency"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -30,6 +31,8 @@ const (
 	unreachableDelay = 3 * time.Second
 	// One timeout can span unreachableDelay, so a retry has redialGracePeriod after the first failure.
 	redialGracePeriod = time.Second
+	// probeInterval separates a failure of an unreachable node from the next probe.
+	probeInterval = 250 * time.Millisecond
 	// isolationTimeout replaces RequestTimeout for a partition without a reachable quorum.
 	isolationTimeout = 250 * time.Millisecond
 )
@@ -43,8 +46,10 @@ type nodeHealth struct {
 	// slowUntil makes reads prefer another member. That costs nothing, so unlike avoidUntil it needs no margin.
 	slowUntil expiry
 	// outage is nil unless the latest request failed with Unavailable.
-	outage  atomic.Pointer[outage]
-	credits [workclass.Count]nodeCredit
+	outage atomic.Pointer[outage]
+	// isProbed is set while a probe is in flight.
+	isProbed atomic.Bool
+	credits  [workclass.Count]nodeCredit
 }
 
 // expiry is a deadline that only moves forward. The zero value has passed.
@@ -87,6 +92,26 @@ func (h *nodeHealth) recordResult(startTime time.Time, err error) {
 func (h *nodeHealth) isUnreachable() bool {
 	current := h.outage.Load()
 	return current != nil && current.endTime.Sub(current.startTime) >= unreachableDelay && time.Since(current.firstFailureTime) >= redialGracePeriod
+}
+
+// probeIfUnreachable finds the end of an outage, because requests avoid an unreachable node.
+func (h *nodeHealth) probeIfUnreachable(pool *rpc.Pool, address string) {
+	current := h.outage.Load()
+	if current != nil && h.isUnreachable() && time.Since(current.endTime) >= probeInterval {
+		h.sendProbe(pool, address)
+	}
+}
+
+// sendProbe does nothing while an earlier probe is in flight.
+func (h *nodeHealth) sendProbe(pool *rpc.Pool, address string) {
+	if h.isProbed.Swap(true) {
+		return
+	}
+	startTime := time.Now()
+	latency.SendProbe(pool, address, func(_ time.Duration, err error) {
+		h.recordResult(startTime, err)
+		h.isProbed.Store(false)
+	})
 }
 
 func (h *nodeHealth) isSuspect() bool { return h.isSuspectFor(workclass.Interactive) }

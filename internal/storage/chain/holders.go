@@ -160,8 +160,7 @@ func (l *holderList) selectWriteQuorum(class workclass.Class, preferred nodeSet)
 // getWriteCost returns the cost of a node to which nothing has been sent.
 func (l *holderList) getWriteCost(index int, class workclass.Class, preferred nodeSet) int {
 	candidate, penalty := l.holders[index], 0
-	isSuspect := candidate.health.isSuspectFor(class)
-	if isSuspect && candidate.health.isUnreachable() {
+	if candidate.health.isUnreachable() {
 		penalty = costUnreachable
 	}
 	switch {
@@ -169,16 +168,16 @@ func (l *holderList) getWriteCost(index int, class workclass.Class, preferred no
 		return costDown + penalty
 	case candidate.IsFull:
 		return costFull + penalty
-	case isSuspect:
+	case candidate.health.isSuspectFor(class):
 		return costSuspect + penalty
 	case preferred.contains(index):
-		return costPreferred
+		return costPreferred + penalty
 	case memberSet.contains(index):
-		return costMember
+		return costMember + penalty
 	case l.failover.contains(index):
-		return costStandby
+		return costStandby + penalty
 	default:
-		return costIntake
+		return costIntake + penalty
 	}
 }
 
@@ -212,6 +211,9 @@ func (v *clusterView) locateHolders(hash block.Hash) *holderList {
 	if list == nil {
 		list = v.resolveHolders(v.Table[id])
 		v.lists[id].Store(list)
+	}
+	for _, candidate := range list.holders {
+		candidate.health.probeIfUnreachable(v.client.pins.pool, candidate.Address)
 	}
 	return list
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxIntakeBlockSize is the size at which writing a block twice costs as much as a wake-up and an fsync of its own.
-	maxIntakeBlockSize = maxParallelBlockSize
+	maxIntakeBlockSize = maxParallelBytes
 	// minIntakeRate is the small blocks per second and partition from which a write-back has enough blocks to save CPU time.
 	minIntakeRate = 0.5
 	// maxReadScore is the number of reads after which the order of reads follows a change of the traffic.

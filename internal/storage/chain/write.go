@@ -48,11 +48,15 @@ func (c *Client) GetCreditWait(class workclass.Class) time.Duration {
 	return c.writes[class].credit.getLongestWait(bulkLookaheadCount)
 }
 
-func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch uint64, err error) {
-	var byteCount int64
+func sumBlockBytes(writes []blockWrite) (byteCount int64) {
 	for index := range writes {
 		byteCount += int64(len(writes[index].block.Data))
 	}
+	return byteCount
+}
+
+func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch uint64, err error) {
+	byteCount := sumBlockBytes(writes)
 	traffic := &c.writes[max(workclass.FromContext(ctx), workclass.ClassifySize(byteCount))]
 	if len(writes) == 0 {
 		return NoEpoch, nil
@@ -60,7 +64,7 @@ func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch ui
 	if !traffic.isBulk() && writes[0].list == nil { // The copies of a pin have a list, and go to the members.
 		c.selectIntakeWrites(writes)
 	}
-	if len(writes) == 1 || len(writes) <= maxGroupBlocks && byteCount <= maxGroupBytes {
+	if len(writes) == 1 || len(writes) <= maxGroupBlocks && byteCount <= int64(c.getGroupBytes(traffic)) {
 		return c.writeGroup(ctx, traffic, writes)
 	}
 	var mutex sync.Mutex
@@ -68,7 +72,7 @@ func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch ui
 	groups.SetLimit(maxParallelGroupCount)
 	epoch = NoEpoch
 	for len(writes) > 0 {
-		count, _ := countPrefix(writes, maxGroupBlocks, maxGroupBytes, func(write blockWrite) int { return len(write.block.Data) })
+		count, _ := countPrefix(writes, maxGroupBlocks, c.getGroupBytes(traffic), func(write blockWrite) int { return len(write.block.Data) })
 		group := writes[:count]
 		writes = writes[count:]
 		groups.Go(func() error {
@@ -90,6 +94,9 @@ func (c *Client) writeGroup(ctx context.Context, traffic *lane, writes []blockWr
 		requested := newWriteTicket(view, traffic.credit.class, writes)
 		if err := credit.acquire(ctx, requested, deadline); err != nil {
 			return err
+		}
+		if traffic.isBulk() {
+			c.probeLink(traffic, requested, writes[0].block.Hash)
 		}
 		attempt := startWriteAttempt(c.getView(), traffic, writes, c.getHedgeDelay(traffic)+estimateDiskTime(requested.byteCount))
 		err := attempt.wait(ctx, *deadline)

@@ -55,6 +55,8 @@ func (w *blockWrite) getCost(index int, class workclass.Class) int {
 		return costConfirmed
 	case w.late.contains(index) && w.isOverdue:
 		return costOverdue
+	case w.list.holders[index].health.isUnreachable():
+		return w.list.getWriteCost(index, class, w.getPreferredNodes(w.list))
 	case w.late.contains(index):
 		return costLate
 	case w.inFlight.contains(index):
@@ -84,12 +86,12 @@ type writeAttempt struct {
 	headStatus      headStatus
 }
 
-// maxParallelBlockSize bounds the gateway's extra bytes. Parallel writes take one round trip, and show at once which node is slow.
-const maxParallelBlockSize = 64 << 10
+// maxParallelBytes bounds the gateway's extra bytes for one attempt. Parallel writes take one round trip, and show at once which node is slow.
+const maxParallelBytes = 64 << 10
 
-func (a *writeAttempt) shouldUseChain(topology Topology, blockSize int) bool {
+func (a *writeAttempt) shouldUseChain(topology Topology) bool {
 	if topology == TopologyAutomatic || topology == TopologyIntake {
-		return a.request.IsBulk || blockSize > maxParallelBlockSize
+		return a.request.IsBulk || sumBlockBytes(a.writes) > maxParallelBytes
 	}
 	return topology == TopologyChain
 }
@@ -104,7 +106,7 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite, he
 	if view.GetClusterVersion() >= 4 {
 		a.request.SenderId, a.request.IsBackground = view.client.nodeID, traffic.credit.class == workclass.Background
 	}
-	topology := WriteTopology.Get(view.client.settings)
+	isChained := a.shouldUseChain(WriteTopology.Get(view.client.settings)) || fault.IsDefectEnabled(fault.AcknowledgeTwoCopies)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index := range writes {
@@ -114,7 +116,6 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite, he
 			write.confirmed = 0
 		}
 		write.list = list
-		isChained := a.shouldUseChain(topology, len(write.block.Data)) || fault.IsDefectEnabled(fault.AcknowledgeTwoCopies)
 		if quorum := list.selectWriteQuorum(traffic.credit.class, write.getPreferredNodes(list)); isChained && write.confirmed == 0 && quorum != 0 {
 			a.sendToChainLocked(write, quorum)
 		} else {

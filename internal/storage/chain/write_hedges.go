@@ -127,6 +127,12 @@ func (a *writeAttempt) runHedgeRound(round int) {
 		case age >= isolationTimeout && write.list.isClientIsolated():
 			a.finishLocked(write, errIsolated)
 		default:
+			if round == 1 && a.traffic.isBulk() {
+				// The rounds are seconds apart, too slow to find several unreachable nodes one after another.
+				for index := range write.list.current.iterateIndexes() {
+					write.list.holders[index].health.sendProbe(a.view.client.pins.pool, write.list.holders[index].Address)
+				}
+			}
 			// The silence of all nodes is taken for saturation, which another copy would worsen, unless they finish nothing at all.
 			if write.confirmed != 0 {
 				write.late = write.inFlight

@@ -45,6 +45,12 @@ func HandleProbes(server *rpc.Server, fillReply func(*latencypb.Reply), receiveR
 	})
 }
 
+// SendProbe sends one probe behind the requests that pool has for address. handleResult must not block.
+func SendProbe(pool *rpc.Pool, address string, handleResult func(roundTrip time.Duration, err error)) {
+	startTime := time.Now()
+	pool.Start(address, methodProbe, nil, func(_ []byte, err error) { handleResult(time.Since(startTime), err) })
+}
+
 // Prober measures the nodes of one role. Set its fields before Run.
 type Prober struct {
 	// Pool should be the one that carries requests, so that probes wait behind them.
