@@ -37,7 +37,7 @@ func (g *Gateway) updateChannels(isDraining bool) (isReady bool) {
 	if g.admission.IsOverloaded() || isInStorm {
 		g.busyTime = now
 	}
-	plan := g.balancer.updatePlan(now, isInStorm, int(g.channels.CountConnections()), lowestWriteDelay, peers)
+	plan := g.balancer.updatePlan(now, isInStorm, int(g.channels.CountConnections()), lowestWriteDelay, g.reach.getBackendLatency(), peers)
 	g.moveDevices(now, health, peers, plan)
 	g.channels.SetDiversion(plan.diversionURLs)
 	g.reach.state.Store(&latencypb.GatewayState{
@@ -55,8 +55,8 @@ func (g *Gateway) moveDevices(now time.Time, health gatewayHealth, peers latency
 	current := g.faults.updateCondition(now, health, peers)
 	switch request := (devicewire.GoAway{IsUrgent: current != conditionDraining}); current {
 	case conditionHealthy:
-		if plan.moveCount > 0 {
-			g.channels.Shed(plan.moveCount, minBalanceAge, devicewire.GoAway{URL: plan.emptiestURL})
+		for _, move := range plan.moves {
+			g.channels.Shed(move.count, minBalanceAge, devicewire.GoAway{URL: move.url})
 		}
 	case conditionDraining, conditionSavesFail:
 		g.channels.StartEvacuation(request)

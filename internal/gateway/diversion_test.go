@@ -63,7 +63,9 @@ func simulateDiversion(seed uint64, capacities []float64) (delays []time.Duratio
 				}
 			}
 			peers := slices.Concat(reported[:index], reported[index+1:])
-			moveDevices(planRebalancing(counts[index], peers))
+			for _, move := range planRebalancing(counts[index], 0, peers) {
+				moveDevices(move.count, move.url)
+			}
 			if urls := planners[index].updateTargets(now, time.Duration(float64(delays[index])*(1-0.2*random.Float64())), peers); urls != nil {
 				for range movesPerUpdate {
 					moveDevices(1, urls[random.IntN(len(urls))])

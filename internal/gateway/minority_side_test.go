@@ -23,6 +23,7 @@ func TestOnlyTheMinoritySideOfAPartitionIsCutOff(t *testing.T) {
 		expected            bool
 	}{
 		"one of three sites":                 {bothShards, newTable(2, 3), newTable(7, 16, bothShards...), true},
+		"cut off from every node":            {bothShards, newTable(0, 5), newTable(0, 2), true},
 		"a peer has a shard":                 {bothShards, newTable(2, 3), newTable(5, 0, 1), true},
 		"elections on the majority side":     {bothShards, newTable(3, 2), newTable(0, 1), false},
 		"this gateway has a shard":           {[]uint32{1}, newTable(2, 3), newTable(0, 2), false},
@@ -35,7 +36,8 @@ func TestOnlyTheMinoritySideOfAPartitionIsCutOff(t *testing.T) {
 		detect := func(elapsed time.Duration) bool {
 			return detector.detectMinoritySide(startTime.Add(elapsed), shards, scenario.unavailableBackends, scenario.metadata, scenario.peers)
 		}
-		assert.False(t, detect(0) || detect(peerReportDelay/2), name)
+		assert.False(t, detect(0) || detect(minoritySideDelay/2), name)
+		assert.Equal(t, name == "one of three sites", detect(peerReportDelay/2), name)
 		assert.Equal(t, scenario.expected, detect(peerReportDelay), name)
 	}
 }

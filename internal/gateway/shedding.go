@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/transport/latency"
@@ -15,6 +17,8 @@ const (
 	minFaultBackoff, maxFaultBackoff = 30 * time.Second, 16 * time.Minute
 	// While a gateway differs from the mean by a tenth, those above the mean shed a fiftieth of their excess in each update.
 	imbalanceDivisor, balanceDivisor = 10, 50
+	// Together they send a peer at most maxBalanceInflow devices in each update. It would take more for a mass reconnection, and defer their requests.
+	maxBalanceInflow = 100
 )
 
 // gatewayHealth is what a gateway measures of itself.
@@ -103,22 +107,37 @@ func canTakeDevices(peer latency.Measurement) bool {
 	return peer.Gateway.GetHasCapacity() && !peer.Gateway.HasFailedRecently
 }
 
-// planRebalancing returns devices to a gateway that has restarted. It names the emptiest peer, because among many gateways few devices would choose it.
-func planRebalancing(channelCount int, peers latency.Table) (moveCount int, url string) {
-	gatewayCount, totalCount := 1, channelCount
-	var emptiest *latencypb.GatewayState
+// channelMove sends count devices to the gateway at url.
+type channelMove struct {
+	count int
+	url   string
+}
+
+// planRebalancing returns devices to gateways that have restarted. It names the emptiest peers, because among many gateways few devices would choose them.
+// It leaves out a peer whose latency is far above backendLatency, which is this gateway's own.
+func planRebalancing(channelCount int, backendLatency time.Duration, peers latency.Table) (moves []channelMove) {
+	var candidates []*latencypb.GatewayState
+	totalCount := channelCount
 	for _, peer := range peers {
-		if state := peer.Gateway; canTakeDevices(peer) && !latency.IsSlow(peer.Latency, 0) {
-			gatewayCount, totalCount = gatewayCount+1, totalCount+int(state.ChannelCount)
-			if emptiest == nil || state.ChannelCount < emptiest.ChannelCount {
-				emptiest = state
-			}
+		if canTakeDevices(peer) && !latency.IsSlow(peer.Latency, backendLatency) {
+			candidates, totalCount = append(candidates, peer.Gateway), totalCount+int(peer.Gateway.ChannelCount)
 		}
 	}
-	mean := totalCount / gatewayCount
-	excess, deficit := channelCount-mean, mean-int(emptiest.GetChannelCount())
-	if excess <= 0 || max(excess, deficit) <= max(imbalanceDivisor, mean/imbalanceDivisor) {
-		return 0, ""
+	slices.SortStableFunc(candidates, func(a, b *latencypb.GatewayState) int { return cmp.Compare(a.ChannelCount, b.ChannelCount) })
+	mean := totalCount / (len(candidates) + 1)
+	excess := channelCount - mean
+	if excess <= 0 || max(excess, mean-int(candidates[0].ChannelCount)) <= max(imbalanceDivisor, mean/imbalanceDivisor) {
+		return nil
 	}
-	return 1 + excess/balanceDivisor, emptiest.Url
+	totalExcess := excess
+	for _, candidate := range candidates {
+		totalExcess += max(int(candidate.ChannelCount)-mean, 0)
+	}
+	remainingCount, maxPeerCount := 1+excess/balanceDivisor, max(1, maxBalanceInflow*excess/totalExcess)
+	for _, candidate := range candidates {
+		if count := min(remainingCount, maxPeerCount); count > 0 && int(candidate.ChannelCount) <= mean {
+			moves, remainingCount = append(moves, channelMove{count, candidate.Url}), remainingCount-count
+		}
+	}
+	return moves
 }

@@ -56,18 +56,20 @@ func simulateShedding(seed uint64, meanSpike time.Duration) (maxBackoffCount, mo
 		for index := range gateways {
 			current := &gateways[index]
 			peers := slices.Concat(reported[:index], reported[index+1:])
-			count, url := planRebalancing(current.channelCount, peers)
+			moves := planRebalancing(current.channelCount, 0, peers)
 			if current.faults.updateCondition(now, current.health, peers) != conditionHealthy {
-				count, url = current.channelCount, ""
+				moves = []channelMove{{count: current.channelCount}}
 			}
-			targetIndex, err := strconv.Atoi(url)
-			for range min(count, current.channelCount) {
-				if err != nil { // The request names no gateway.
-					targetIndex = (index + 1 + random.IntN(len(gateways)-1)) % len(gateways)
+			for _, move := range moves {
+				targetIndex, err := strconv.Atoi(move.url)
+				for range min(move.count, current.channelCount) {
+					if err != nil { // The request names no gateway.
+						targetIndex = (index + 1 + random.IntN(len(gateways)-1)) % len(gateways)
+					}
+					current.channelCount--
+					gateways[targetIndex].channelCount++
+					moveCount++
 				}
-				current.channelCount--
-				gateways[targetIndex].channelCount++
-				moveCount++
 			}
 		}
 	}

@@ -62,7 +62,10 @@ func TestGatewayShedsOnlyWhatItsPeersServeBetter(t *testing.T) {
 		peer          latency.Measurement
 		expectedCount int
 	}{"is balanced": {fast, 0}, "has restarted": {empty, 31}, "is draining": {draining, 0}, "has shed its devices": {failed, 0}} {
-		moveCount, _ := planRebalancing(6000, latency.Table{fast, fast, test.peer})
+		moveCount := 0
+		for _, move := range planRebalancing(6000, 0, latency.Table{fast, fast, test.peer}) {
+			moveCount += move.count
+		}
 		assert.Equal(t, test.expectedCount, moveCount, "a peer %s", name)
 	}
 }
@@ -96,9 +99,9 @@ func TestChannelsAreEvenAMinuteAfterARollingRestart(t *testing.T) {
 				reported[index].Gateway.Url = fmt.Sprint(index)
 			}
 			for index := range counts {
-				moveCount, url := planRebalancing(counts[index], slices.Concat(reported[:index], reported[index+1:]))
-				if target := slices.IndexFunc(reported, func(peer latency.Measurement) bool { return peer.Gateway.Url == url }); target >= 0 {
-					counts[index], counts[target], movedCount = counts[index]-moveCount, counts[target]+moveCount, movedCount+moveCount
+				for _, move := range planRebalancing(counts[index], 0, slices.Concat(reported[:index], reported[index+1:])) {
+					target := slices.IndexFunc(reported, func(peer latency.Measurement) bool { return peer.Gateway.Url == move.url })
+					counts[index], counts[target], movedCount = counts[index]-move.count, counts[target]+move.count, movedCount+move.count
 				}
 			}
 		}
