@@ -31,16 +31,17 @@ const (
 
 // snapshotSender serves this node's snapshots within SnapshotRate and half of its cores.
 type snapshotSender struct {
-	source    state.SnapshotSource
-	limiter   *rate.Limiter
-	readSlots *semaphore.Weighted
+	source  state.SnapshotSource
+	limiter *rate.Limiter
+	// cpuSlots is shared with the snapshots that this node receives, so that the other cores stay free for commits.
+	cpuSlots *semaphore.Weighted
 }
 
 func newSnapshotSender(store *state.Store) *snapshotSender {
 	return &snapshotSender{
-		source:    state.SnapshotSource{Store: store, ChunkBytes: snapshotChunkBytes},
-		limiter:   rate.NewLimiter(rate.Inf, snapshotChunkBytes),
-		readSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		source:   state.SnapshotSource{Store: store, ChunkBytes: snapshotChunkBytes},
+		limiter:  rate.NewLimiter(rate.Inf, snapshotChunkBytes),
+		cpuSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 	}
 }
 
@@ -53,10 +54,10 @@ func (s *snapshotSender) expireViews(ctx context.Context) {
 }
 
 func (s *snapshotSender) readChunk(ctx context.Context, request *replicapb.SnapshotRequest) (*replicapb.SnapshotChunk, error) {
-	if err := s.readSlots.Acquire(ctx, 1); err != nil {
+	if err := s.cpuSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.readSlots.Release(1)
+	defer s.cpuSlots.Release(1)
 	chunk, err := s.source.ReadChunk(request)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.NotFound, "read a snapshot of group %d: %v", request.Group, err)
@@ -121,7 +122,7 @@ func (e *effects) transferSnapshot(source Peer, receiver *state.SnapshotReceiver
 	for deadline := startTime; ; {
 		var storeError error
 		err := e.streamSnapshot(source, receiver.BuildRequest(), func(chunk *replicapb.SnapshotChunk) error {
-			if storeError = receiver.AddChunk(chunk); storeError == nil {
+			if storeError = e.storeChunk(receiver, chunk); storeError == nil {
 				onChunk(chunk)
 				deadline = time.Now().Add(min(time.Since(startTime), snapshotResumeTimeout))
 			}
@@ -132,6 +133,14 @@ func (e *effects) transferSnapshot(source Peer, receiver *state.SnapshotReceiver
 			return err
 		}
 	}
+}
+
+func (e *effects) storeChunk(receiver *state.SnapshotReceiver, chunk *replicapb.SnapshotChunk) error {
+	if err := e.snapshotSender.cpuSlots.Acquire(e.ctx, 1); err != nil {
+		return err
+	}
+	defer e.snapshotSender.cpuSlots.Release(1)
+	return receiver.AddChunk(chunk)
 }
 
 func (e *effects) streamSnapshot(source Peer, request *replicapb.SnapshotRequest, receive func(*replicapb.SnapshotChunk) error) error {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -78,7 +79,7 @@ func openWithCache(filesystem vfs.FS, directory string, cacheSize int64, logger 
 		L0StopWritesThreshold:      64,
 		MaxOpenFiles:               maxOpenFiles,
 		LBaseMaxBytes:              256 << 20,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)-1, 1), 3) }, // One core stays free for commits.
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { engine.fail(errors.Join(ErrCorrupt, info.Details)) },
 		},
