@@ -57,9 +57,13 @@ func (a *upgradeAttempt) run(ctx context.Context) error {
 	return err
 }
 
-// requestOverHTTP returns nil if the gateway gives a definite answer to a request, even a refusal.
 func (a *upgradeAttempt) requestOverHTTP(ctx context.Context) error {
-	probe := exchange{attempt: &attempt{client: a.gateway.client, gateway: a.gateway, call: newIdentityRequest()}}
+	return a.gateway.requestAnswer(ctx, newIdentityRequest())
+}
+
+// requestAnswer returns nil if the gateway gives a definite answer to call over HTTP, even a refusal.
+func (g *gateway) requestAnswer(ctx context.Context, call *request) error {
+	probe := exchange{attempt: &attempt{client: g.client, gateway: g, call: call}}
 	return probe.roundTrip(ctx, func(response *http.Response) error {
 		if response.StatusCode >= http.StatusInternalServerError {
 			return readProblem(response)

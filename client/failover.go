@@ -35,7 +35,7 @@ func (g *gateway) isAtFault(err error, attemptIndex int) bool {
 // One that still responds is left only as often as switchLimiter permits.
 func (c *Client) avoidGateway(failed *gateway, cause error) {
 	active := failed.getChannel()
-	if active != nil && api.GetCode(cause) == api.CodeUnavailable && (active.isOutageShared.Load() || c.probeSilentGateways(active)) {
+	if active != nil && active.isOutageShared.Load() && api.GetCode(cause) == api.CodeUnavailable {
 		return
 	}
 	isResponding := api.GetCode(cause) != "" || active != nil

@@ -155,7 +155,7 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 			channelFailureCount++
 		}
 		if current.gateway != nil && current.gateway.isAtFault(err, index) {
-			c.avoidGateway(current.gateway, err)
+			c.avoidGatewayForNamespace(current.gateway, err, call.getScope())
 		}
 		if api.GetCode(err) == api.CodeOverloaded {
 			current.retryAfter <<= min(overloadCount, maxOverloadDoublings)

@@ -172,7 +172,7 @@ func (w *channelWatch) handleProblem(current *subscription, head devicewire.Resp
 		return w.handleRefusal(current, problem)
 	}
 	if isRetryable(problem) && api.GetCode(problem) != api.CodeOverloaded {
-		w.client.avoidGateway(w.channel.gateway, problem)
+		w.client.avoidGatewayForNamespace(w.channel.gateway, problem, current.cursor.Namespace.String())
 	}
 	if isRetryable(problem) {
 		w.isReported = false

@@ -70,7 +70,7 @@ func TestAvailableNamespaceIsDeliveredWhileTheDeviceSearchesForAnotherGateway(t 
 }
 
 // It is the regression test of X614.
-func TestDeviceStaysDuringAShardOutageUntilASilentGatewayAnswersIt(t *testing.T) {
+func TestDeviceStaysDuringAShardOutageUntilASilentGatewayHasTheShard(t *testing.T) {
 	t.Parallel()
 	const probeCount = 5
 	options := testcluster.ShardOutageOptions
@@ -80,9 +80,15 @@ func TestDeviceStaysDuringAShardOutageUntilASilentGatewayAnswersIt(t *testing.T)
 	namespace, err := cluster.Admin.ResolveNamespace(t.Context(), cluster.CreateNamespaceInShard(cluster.Admin, "unavailable", outage.UnavailableShard))
 	require.NoError(t, err)
 	silent := gateways[2]
-	for _, peer := range gateways[:2] {
-		require.NoError(t, peer.SetConditions(fault.Conditions{BlockedAddresses: []string{silent.Address}}))
+	status, err := cluster.Admin.GetCluster(t.Context())
+	require.NoError(t, err)
+	blockedAddresses := []string{silent.Address}
+	blockAddresses := func() {
+		for _, peer := range gateways[:2] {
+			require.NoError(t, peer.SetConditions(fault.Conditions{BlockedAddresses: blockedAddresses}))
+		}
 	}
+	blockAddresses()
 	require.NoError(t, localcluster.ForEachNode(outage.Nodes, (*localcluster.Node).Kill))
 
 	tlsConfig, err := client.LoadTLSConfig(cluster.CAFile)
@@ -107,5 +113,10 @@ func TestDeviceStaysDuringAShardOutageUntilASilentGatewayAnswersIt(t *testing.T)
 
 	require.Zero(t, countWatchRequests(t, silent))
 	isSilentReachable.Store(true)
+	for _, voterID := range status.Groups[1+outage.UnavailableShard].Voters {
+		blockedAddresses = append(blockedAddresses, cluster.FindNode(voterID).Address)
+	}
+	blockAddresses()
+	require.NoError(t, localcluster.ForEachNode(outage.Nodes, (*localcluster.Node).Start))
 	testcluster.WaitUntil(t, "the device subscribes at the silent gateway", func() bool { return countWatchRequests(t, silent) > 0 })
 }
