@@ -24,7 +24,7 @@ func TestLibraryReadsServerMessagesOfEveryLengthEncoding(t *testing.T) {
 		if !assert.NoError(t, err) {
 			return
 		}
-		defer conn.CloseNow()
+		defer func() { _ = conn.CloseNow() }()
 		for _, length := range lengths {
 			_, err := recorder.socket.Write(FinishServerMessage(append(make([]byte, MessageHeaderSpace), payload[:length]...)))
 			assert.NoError(t, err)
@@ -33,7 +33,7 @@ func TestLibraryReadsServerMessagesOfEveryLengthEncoding(t *testing.T) {
 	defer server.Close()
 	conn, _, err := websocket.Dial(t.Context(), server.URL, nil) //nolint:bodyclose // The connection owns the body.
 	require.NoError(t, err)
-	defer conn.CloseNow()
+	defer func() { _ = conn.CloseNow() }()
 	conn.SetReadLimit(-1)
 	for _, length := range lengths {
 		kind, actual, err := conn.Read(t.Context())
