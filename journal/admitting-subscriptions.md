@@ -46,5 +46,5 @@ One run of the site variant on the new code took 17 s, on a machine with a load 
 ## What remains
 
 - The site's loss at the full rate of saves has not been measured again.
-- While any gateway is down, no outage counts as shared, so the watchers of an unavailable shard change gateways every 2 s and subscribe again each time.
-- The slots are shared by all shards, so a shard that stops answering can delay other subscriptions for up to 2 s during a storm.
+- While any gateway was down, the watchers of an unavailable shard changed gateways every 2 s. That was later fixed as [X614](bugs/X614-devices-circle-during-a-shard-outage.md).
+- Most subscriptions now [open in batches](batched-subscriptions.md), without a slot. The slots are shared by all shards, so a shard that stops answering can delay other subscriptions for up to 2 s during a storm.
