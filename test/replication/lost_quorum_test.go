@@ -1,15 +1,11 @@
 package replication
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
-	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func TestForceRecoverIncludesRestartedSurvivor(t *testing.T) {
@@ -92,14 +88,6 @@ func TestVotersRestartWithoutOneThatWasRemovedAsDestroyed(t *testing.T) {
 	f.killNodes(destroyed)
 	f.runCommand("node", "remove", destroyed.ID, "--destroyed", "--yes")
 	f.saveFiles(3)
-	pool, err := f.NewPool()
-	require.NoError(t, err)
-	defer pool.Close()
-	testcluster.WaitUntil(t, "no group has the destroyed voter", func() bool {
-		return !slices.ContainsFunc(clusterstatus.DiscoverHosts(t.Context(), pool, []string{survivors[0].Address}), func(host *controlpb.HostStatus) bool {
-			return slices.ContainsFunc(host.Replicas, func(replica *controlpb.ReplicaStatus) bool { return slices.Contains(replica.Members, destroyed.ID) })
-		})
-	})
 	f.killNodes(survivors...)
 	f.StartNodes(survivors...)
 	f.requireSavesIntact()

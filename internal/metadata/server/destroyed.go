@@ -28,7 +28,28 @@ func (s *server) removeDestroyedNode(ctx context.Context, update *controlpb.MapU
 	if err := s.declareDestroyed(ctx, update.GetRemove().NodeId); err != nil {
 		return nil, err
 	}
-	return &controlpb.Empty{}, s.adminClient.CommitRemoval(ctx, update)
+	if err := s.adminClient.CommitRemoval(ctx, update); err != nil {
+		return nil, err
+	}
+	s.waitUntilOmitted(ctx, update.GetRemove().NodeId)
+	return &controlpb.Empty{}, nil
+}
+
+// waitUntilOmitted waits up to declarationTimeout for the groups to drop a removed node that omitDestroyedVoter selects.
+// Until then a restart of the other voters needs another declaration.
+func (s *server) waitUntilOmitted(ctx context.Context, nodeID string) {
+	ctx, cancel := context.WithTimeout(ctx, declarationTimeout)
+	defer cancel()
+	for isPending := true; isPending && wait.Sleep(ctx, surveyInterval) == nil; {
+		survey := s.adminClient.RunDirectSurvey(ctx)
+		isPending = false
+		for groupID, group := range survey.Map.Groups {
+			isOmitted := slices.Contains(group.Voters, nodeID) && !slices.Contains(omitDestroyedVoter(survey.Map, group.Voters), nodeID)
+			isPending = isPending || isOmitted && slices.ContainsFunc(survey.Hosts, func(host *controlpb.HostStatus) bool {
+				return slices.Contains(clusterstatus.FindReplica(host, uint32(groupID)).GetMembers(), nodeID)
+			})
+		}
+	}
 }
 
 // declareDestroyed ends the restart recoveries that wait only for a node. It returns once
