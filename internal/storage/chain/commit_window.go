@@ -20,6 +20,8 @@ const (
 	// whose throughput a window would lower, cannot reach the latter.
 	minNodeWrites    = 1.5
 	minClusterWrites = 160
+	// The blocks of a larger call do not count, because one import would otherwise start windows.
+	maxUnbatchedWrites = 8
 	// Windows stop below windowStopFraction of those limits.
 	windowStopFraction = 2.0 / 3
 )

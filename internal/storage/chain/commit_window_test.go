@@ -56,11 +56,13 @@ func TestCommitWindowIsBounded(t *testing.T) {
 	}
 }
 
-func TestOnlyDirectSmallWritesCountTowardACommitWindow(t *testing.T) {
-	for topology, expectedCount := range map[Topology]int64{TopologyAutomatic: 1, TopologyChain: 0} {
+func TestOnlyDirectWritesOfSmallSavesCountTowardACommitWindow(t *testing.T) {
+	for topology, expectedCount := range map[Topology]int64{TopologyAutomatic: maxUnbatchedWrites, TopologyChain: 0} {
 		runWithTopology(t, topology, func(t *testing.T, cluster *testCluster) {
-			for _, size := range []int{100, 2 << 20} {
-				_, err := cluster.client.Write(t.Context(), []Block{NewBlock(make([]byte, size))})
+			cluster.changeMap(func(changed *clustermap.Map) { changed.FinalizedVersion = 5 })
+			cluster.refreshClient()
+			for _, blocks := range [][]Block{cluster.makeBlocks(maxUnbatchedWrites, 100), cluster.makeBlocks(maxUnbatchedWrites+1, 100), cluster.makeBlocks(1, 2<<20)} {
+				_, err := cluster.client.Write(t.Context(), blocks)
 				require.NoError(t, err)
 			}
 			for _, id := range testNodeIDs[:3] {

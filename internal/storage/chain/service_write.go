@@ -54,7 +54,9 @@ func (s *Service) handleWrite(request *rpc.Request) {
 	}
 	// Connections between storage nodes are not deferred, because each hop of a chain would wait for a window.
 	if write.schedule.Class == workclass.Interactive && len(write.message.Chain) == 1 {
-		s.window.writeCount.Add(1)
+		if !write.message.IsBatched {
+			s.window.writeCount.Add(1)
+		}
 		request.DeferConnection()
 	}
 	write.blocks[0] = getWrittenBlock(&write.message)

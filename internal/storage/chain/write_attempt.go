@@ -103,6 +103,7 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite, he
 		writes: writes, unfinishedCount: len(writes), epoch: NoEpoch,
 	}
 	a.request.GcEpoch, a.request.IsBulk = view.GCEpoch, traffic.isBulk()
+	a.request.IsBatched = len(writes) > maxUnbatchedWrites && view.GetClusterVersion() >= 5
 	if view.GetClusterVersion() >= 4 {
 		a.request.SenderId, a.request.IsBackground = view.client.nodeID, traffic.credit.class == workclass.Background
 	}

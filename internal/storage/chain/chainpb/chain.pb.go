@@ -44,7 +44,9 @@ type WriteRequest struct {
 	// From cluster version 4: the gateway that sent the write. Each node of the chain then answers with that gateway's credit.
 	SenderId string `protobuf:"bytes,10,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
 	// From cluster version 4: lowers the priority of a bulk write to that of repair.
-	IsBackground  bool `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	IsBackground bool `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// From cluster version 5: the sender writes many blocks at once, so this one is no evidence of concurrent saves.
+	IsBatched     bool `protobuf:"varint,12,opt,name=is_batched,json=isBatched,proto3" json:"is_batched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *WriteRequest) GetSenderId() string {
 func (x *WriteRequest) GetIsBackground() bool {
 	if x != nil {
 		return x.IsBackground
+	}
+	return false
+}
+
+func (x *WriteRequest) GetIsBatched() bool {
+	if x != nil {
+		return x.IsBatched
 	}
 	return false
 }
@@ -363,7 +372,7 @@ var File_internal_storage_chain_chainpb_chain_proto protoreflect.FileDescriptor
 
 const file_internal_storage_chain_chainpb_chain_proto_rawDesc = "" +
 	"\n" +
-	"*internal/storage/chain/chainpb/chain.proto\x12\rtessera.chain\"\xe7\x02\n" +
+	"*internal/storage/chain/chainpb/chain.proto\x12\rtessera.chain\"\x86\x03\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
@@ -378,7 +387,9 @@ const file_internal_storage_chain_chainpb_chain_proto_rawDesc = "" +
 	"\x0ereceiver_index\x18\t \x01(\rR\rreceiverIndex\x12\x1b\n" +
 	"\tsender_id\x18\n" +
 	" \x01(\tR\bsenderId\x12#\n" +
-	"\ris_background\x18\v \x01(\bR\fisBackground\"D\n" +
+	"\ris_background\x18\v \x01(\bR\fisBackground\x12\x1d\n" +
+	"\n" +
+	"is_batched\x18\f \x01(\bR\tisBatched\"D\n" +
 	"\rWriteResponse\x12\x19\n" +
 	"\bgc_epoch\x18\x01 \x01(\x04R\agcEpoch\x12\x18\n" +
 	"\acredits\x18\x02 \x03(\rR\acredits\"\xcb\x01\n" +
