@@ -102,6 +102,16 @@ func TestPurgeVerifiesTheLastVersionOnFullDisks(t *testing.T) {
 	require.Equal(t, []string{"readable"}, c.purgeSuperseded())
 }
 
+func TestPurgeVerifiesTheLastVersionWithoutNodesForThreeCopies(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSmallBlocks(t)
+	c.saveVersions("readable", testcluster.GenerateContent(1, 1000), testcluster.GenerateContent(2, 1000))
+	storageNodes := c.ListNodes("storage")
+	c.fillDisks(storageNodes)
+	require.NoError(t, storageNodes[0].Kill())
+	require.Equal(t, []string{"readable"}, c.purgeSuperseded())
+}
+
 func TestImportRestoresBlocksWhoseLossIsUnnoticed(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithOptions(t, localcluster.Options{StorageNodeCount: 3, PartitionCount: 8})

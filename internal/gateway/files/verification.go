@@ -78,10 +78,10 @@ func (s *Service) verifyLastVersion(ctx context.Context, request Request, fileID
 	return true, nil
 }
 
-// pinOrReadBlocks accepts a block with fewer than three copies if the disks are full, because a purge is what frees them.
+// pinOrReadBlocks accepts a readable block that cannot get three copies, because a purge is what frees the disks for them.
 func (s *Service) pinOrReadBlocks(ctx context.Context, refs []block.Ref, mode chain.PinMode) (chain.PinResult, error) {
 	result, err := s.blocks.Pin(ctx, refs, mode)
-	if !errors.Is(err, chain.ErrFull) {
+	if !errors.Is(err, chain.ErrFull) && !errors.Is(err, chain.ErrUnavailable) {
 		return result, err
 	}
 	for _, ref := range refs {
