@@ -42,17 +42,23 @@ The cache of editors grew from 131,072 to 524,288 entries, because a gateway of 
 
 \* The processors of this run waited 631 s for their host, and those of the other five 1 to 30 s. It misses the target.
 
-**At full scale the target is missed, and no gain is shown.** `peak-memberships --duration 30s`, one run each on a virtual machine with 32 cores. The new code ran first.
+### Full scale
 
-| | Before | After |
-|---|--:|--:|
-| Idle CPU time in the 5 s before the kill, % | 25 to 31 | 7 to 18 |
-| CPU time withheld by the host in those seconds, % | 0 | 3 to 20 |
-| Seconds outside the SLO after the kill | 6 | all 10 |
-| Worst second's save p99, ms | 4,719 | 9,568 |
-| Failed requests | 0 | 375 |
+`peak-memberships --duration 30s` on a virtual machine with 32 cores, **one run each**, in the order B, A, C, D. One of eight gateways is killed. The run ends before the metadata node's pause, because its data must fit into memory.
+C and D also have other speed work of that day, which lowered the servers' CPU time from 2.2 to 1.8 ms per save.
 
-The run of the new code missed the SLO before the kill, while its repair was still running, and it had two elections. The two runs are therefore not comparable, but neither do they rule out a regression.
+| | A: 994d456b | B: 91a41d97 | C: f1bb24f4 without the second semaphores | D: f1bb24f4 |
+|---|--:|--:|--:|--:|
+| Idle CPU time in the 5 s before the kill, % | 25 to 31 | 7 to 18 | 22 to 34 | 22 to 33 |
+| Seconds outside the SLO after the kill | 6 | all 10 | 3 | 2 |
+| Worst second's save p99, ms | 4,719 | 9,568 | 2,114 | 1,876 |
+| Save p99 of the whole run, ms | 3,342 | 6,455 | 831 | 502 |
+| Failed requests | 0 | 375 | 0 | 0 |
+
+A also missed the SLO in its first seconds, which raises its p99. In B the host withheld up to 20% of the CPU time, the SLO was missed before the kill, and there were two elections.
+The cluster did not recover within that run. I take that for a lack of idle cores, but have no profile of it.
+
+**The whole run's p99 misses the SLO.** 7,500 returns need 13 core-seconds, and only 8 cores are idle, so the machine is full for 2 s. The median save of those two seconds took 175 and 121 ms in D.
 
 ## Where the time of a return goes
 
@@ -74,7 +80,7 @@ The returning devices hold their own saves until the handshakes have ended. The 
 A request that waits 250 ms is deferred, and its device then waits for a retry. After a mass reconnection that queue held thousands of returning devices at each gateway, and during it every retry got only the minimum limit.
 Channels that arrive in a storm now use semaphores of their own for 20 s. In one run each of `reconnect --duration 25s` on a virtual machine with a busy host, the save p99 of the devices that stayed was 3,981 ms before and 1,024 ms after.
 
-T190 stays open. The 60,000 handshakes cost about 75 core-seconds at both ends, and P7 allows 5 s for them, so they fill this machine. The saves that wait meanwhile then need the 6 to 8 idle cores for about 8 s more.
+T190 stays open. The 60,000 handshakes cost about 65 core-seconds for both ends, by the profile of the first of those runs, and P7 allows 5 s for them, so they fill this machine. The saves that wait meanwhile then take about 8 s more.
 
 ## A stall of all shards
 
