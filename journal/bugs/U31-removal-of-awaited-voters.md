@@ -6,6 +6,6 @@
 
 **Fix.** Without `--force`, the removal is refused while a group without a leader names the node, or no replica of that group answers. Status names every node that a replica waits for.
 
-**Not changed.** After `--destroyed` without a spare, a restart of all voters waits for that node again, until the command is repeated. Counting every removed voter as empty would let a recovery do without two answers.
+**Not changed.** After `--destroyed` without a spare, a restart of all voters waits for that node again, until the command is repeated. Counting every removed voter as empty would let a recovery do without two answers. [X251](X251-restart-waits-for-a-destroyed-voter.md) later fixed it in another way.
 
 **Tests.** `TestRemovalOfAVoterOfALeaderlessShardIsRefused` and `test/repro/metadata/U31-*`. **Cost.** A removal during an election of one of the node's groups must be repeated.
