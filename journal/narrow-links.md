@@ -21,7 +21,7 @@ The slow saves waited for the link, for three reasons.
 | A window that follows a probe **behind** each group | Built. The probe includes the group's own transmission, so on a first-in-first-out link the window stays near its minimum: 71 to 82% of a simulated link with 100 ms |
 | **A window that follows a probe ahead of each group** | Chosen. It sees only the queue: over 90% of that link |
 
-The probe is the one that every node already answers, so no protocol changes. The window applies only within 10 s of a small save, so a cluster that only moves media is unchanged.
+The probe is the one that every node already answers, so no protocol changes. The window applies only within 1 s of a small save, so a cluster that only moves media is unchanged.
 A probe ahead of a group sees nothing of a single upload that is one group. Groups are therefore an eighth of the window while it applies.
 
 Two wrong guesses, both from the simulation in `yield_window_test.go`:

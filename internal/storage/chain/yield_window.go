@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// Bulk writes yield for yieldDuration after an interactive write has succeeded.
-	yieldDuration = 10 * time.Second
+	// Bulk writes yield while an interactive write is in flight, and for yieldDuration after one has succeeded.
+	yieldDuration = time.Second
 	// targetLinkDelay is the queueing delay that bulk writes may then add to the gateway's link.
 	targetLinkDelay = 15 * time.Millisecond
 	// One window of tickets changes the limit by a share within these bounds.
@@ -50,7 +50,13 @@ func (w *yieldWindow) adjustLimit(sent *ticket, roundTrip time.Duration, linkWin
 }
 
 func (c *Client) isYielding(traffic *lane) bool {
-	return traffic.isBulk() && c.smallWrites.credit.getSilence() < yieldDuration
+	if !traffic.isBulk() {
+		return false
+	}
+	interactive := &c.smallWrites.credit
+	interactive.mutex.Lock()
+	defer interactive.mutex.Unlock()
+	return interactive.usedWindow > 0 || time.Since(interactive.progressTime) < yieldDuration
 }
 
 // getGroupBytes returns the size of the groups of traffic. While it yields, maxParallelGroupCount of them fill its window.
