@@ -21,7 +21,7 @@ The slow saves waited for the link, for three reasons.
 | A window that follows a probe **behind** each group | Built. The probe includes the group's own transmission, so on a first-in-first-out link the window stays near its minimum: 71 to 82% of a simulated link with 100 ms |
 | **A window that follows a probe ahead of each group** | Chosen. It sees only the queue: over 90% of that link |
 
-The probe is the one that every node already answers, so no protocol changes. The window applies only within 1 s of a small save, so a cluster that only moves media is unchanged.
+The probe is the one that every node already answers, so no protocol changes. The window applies only within 1 s of a small save, so a cluster that only moves media has no such limit.
 A probe ahead of a group sees nothing of a single upload that is one group. Groups are therefore an eighth of the window while it applies.
 
 Two wrong guesses, both from the simulation in `yield_window_test.go`:
@@ -60,6 +60,23 @@ The yield window gains nothing on that link with 64 KiB blocks. It matters once 
 
 The last column of the last two rows was 590 and 446 ms in an earlier run on a quieter host, with the probe behind.
 Large saves pay in the last row: 149 of about 330 timed out, against 68 without the window, and 254 before. Those links carry 30 to 38 MB/s, and a third less while a gateway is down or empty, for about 30 MB/s of demand.
+
+### Media on a fast link
+
+`scripts/measure-media --large-mib 1024` on eight cores of an idle machine, alternately:
+
+| Upload | 93e4036c | All changes |
+|---|---|---|
+| CLI, 8 MiB, ms | 88, 94, 97 | 100, 92, 89 |
+| CLI, 1 GiB, s | 3.98, 2.67, 2.48 | 2.58, 2.40, 2.56 |
+| HTTP, 8 MiB, ms | 48, 51, 50 | **59, 56, 55** |
+| HTTP, 1 GiB, s | 1.60, 1.75, 1.75 | 1.79, 1.62, 1.73 |
+| Eight clients, s | 3.07, 3.05, 2.88 | 3.16, 3.08, 2.97 |
+
+The median of the 8 MiB upload over HTTP is 12% worse, and the cause was not found. It follows small saves, so the window applies. Seven alternating runs on the VM gave 65 ms for both, within 51 to 83 ms.
+
+The window first applied for 10 s after a small save, and every figure of the previous section is from that version. On a machine with a load average of 80, one upload of 512 MiB then took 13 s against 4 s.
+A probe also waits for a processor, so starved nodes may look like a full link. The time is now 1 s, which changes nothing while small saves keep arriving.
 
 ## What remains
 
