@@ -106,21 +106,11 @@ func testPackageCreatedAtVacatedName(t *testing.T, f fixture) {
 	assert.NotContains(t, f.ana.requireStatus(207, "PROPFIND", "", "").body, "moved", "a temporary directory remains")
 }
 
-// It is the regression test of X591.
-func testDirectoryInAnotherNormalization(t *testing.T, f fixture) {
-	const composed, decomposed = "Caf%C3%A9/", "Cafe%CC%81/"
-	f.ben.requireStatus(201, "MKCOL", composed, "")
-	f.ben.createFile(composed+"old", "old")
-	source := t.TempDir()
-	writeFiles(t, source, contentByPath{"Cafe\u0301/new": "new", "Cafe\u0301/day1/clip": "clip"})
-	f.ana.requireRclone("copy", "--retries=1", source, "tessera:campaign")
-
-	// A program that takes the spellings for two directories can neither replace nor delete a file through the other one (X264).
-	f.ana.requireStatus(409, "PUT", decomposed+"new", "replaced")
-	f.ana.requireStatus(404, "DELETE", decomposed+"new", "")
-	f.ana.requireTransfer(404, "MOVE", decomposed+"new", "moved")
-	for _, entryPath := range []string{"", "old", "day1"} {
-		f.ana.requireStatus(404, "PROPFIND", decomposed+entryPath, "")
-	}
-	assert.Equal(t, contentByPath{composed + "old": "old", composed + "new": "new", composed + "day1/clip": "clip"}, f.ana.readFiles(""))
+// It is the regression test of X820. rclone deletes the source of a move if it finds an equal destination.
+func testMoveToAnotherNormalization(t *testing.T, f fixture) {
+	const decomposed = "Cafe%CC%81/"
+	f.ana.requireStatus(201, "MKCOL", decomposed, "")
+	f.ana.createFile(decomposed+"clip", "clip")
+	f.ana.requireStatus(404, "PROPFIND", "Caf%C3%A9/clip", "")
+	assert.Equal(t, contentByPath{decomposed + "clip": "clip"}, f.ana.readFiles(""))
 }

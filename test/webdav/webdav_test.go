@@ -41,7 +41,7 @@ func TestWebDAV(t *testing.T) {
 		"unfinished upload of an own file":          testUnfinishedUploadOfOwnFile,
 		"repeated davfs2 saves":                     testRepeatedFileSystemSaves,
 		"package created at a vacated name":         testPackageCreatedAtVacatedName,
-		"directory in another normalization":        testDirectoryInAnotherNormalization,
+		"move to another normalization":             testMoveToAnotherNormalization,
 		"trash":                                     testTrash,
 		"deletion of a large directory":             testLargeDeletion,
 		"database in the trash":                     testDatabaseInTrash,

@@ -3,13 +3,9 @@ package webdav
 import (
 	"context"
 	"errors"
-	"net/http"
 	"path"
 	"reflect"
 	"slices"
-	"time"
-
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
@@ -58,10 +54,6 @@ func (r *Request) describePath(ctx context.Context, path string, isForWrite bool
 
 // Names are unique without regard to case and Unicode normalization, but WebDAV clients take two spellings for two entries,
 // and delete one after they have found or written the other. A path therefore selects an entry only in its stored spelling.
-// The exception is for rclone, which matches directories in either normalization, but uploads a new file under the local one and reads it back there.
-
-// readBackTimeout is the time after an upload for which its device finds the file beneath another normalization of its directory.
-const readBackTimeout = time.Minute
 
 // getStoredPath returns the path of t with the stored spelling of the entries that exist.
 func (t *resource) getStoredPath() string {
@@ -72,18 +64,6 @@ func (t *resource) getStoredPath() string {
 		return t.ParentPath + "/" + path.Base(t.path)
 	}
 	return t.path
-}
-
-// differsOnlyInNormalization is also true for the stored spelling.
-func (t *resource) differsOnlyInNormalization() bool {
-	return norm.NFC.String(t.getStoredPath()) == norm.NFC.String(t.path)
-}
-
-// isReadBack reports whether target is a file that the device may just have uploaded beneath another normalization of its directory.
-func (r *Request) isReadBack(target *resource) bool {
-	file := target.File
-	return file != nil && file.Kind == api.KindFile && file.Device == r.Caller.Scope.Device && r.Time.Sub(file.Time) < readBackTimeout &&
-		path.Base(file.Path) == path.Base(target.path) && target.differsOnlyInNormalization()
 }
 
 // checkExisting refuses t unless it has a file or a directory. WebDAV has no symlinks.
@@ -110,27 +90,20 @@ func (t *resource) checkCreatable() error {
 	return nil
 }
 
-// describeExisting is describePath with checkExisting, except for a read-back.
+// describeExisting is describePath with checkExisting.
 func (r *Request) describeExisting(ctx context.Context, path string, isForWrite bool) (*resource, error) {
 	target, err := r.describePath(ctx, path, isForWrite)
 	if err != nil {
 		return nil, err
 	}
-	if r.HTTP.Method == "PROPFIND" && r.isReadBack(target) {
-		return target, nil
-	}
 	return target, target.checkExisting()
 }
 
-// describeCreatable is describePath with checkCreatable. It accepts another normalization for a new entry, and for a directory, which PUT and MKCOL leave unchanged.
+// describeCreatable is describePath with checkCreatable.
 func (r *Request) describeCreatable(ctx context.Context, path string, isForWrite bool) (*resource, error) {
 	target, err := r.describePath(ctx, path, isForWrite)
 	if err != nil {
 		return nil, err
-	}
-	isAddition := r.HTTP.Method == http.MethodPut || r.HTTP.Method == "MKCOL"
-	if isAddition && (target.File == nil && target.ParentID != 0 || target.isDirectory()) && target.differsOnlyInNormalization() {
-		return target, nil
 	}
 	return target, target.checkCreatable()
 }
