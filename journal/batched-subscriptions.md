@@ -78,9 +78,21 @@ The returning devices hold their own saves until the handshakes have ended. The 
 ## Devices that stayed (T190)
 
 A request that waits 250 ms is deferred, and its device then waits for a retry. After a mass reconnection that queue held thousands of returning devices at each gateway, and during it every retry got only the minimum limit.
-Channels that arrive in a storm now use semaphores of their own for 20 s. In one run each of `reconnect --duration 25s` on a virtual machine with a busy host, the save p99 of the devices that stayed was 3,981 ms before and 1,024 ms after.
+Channels that arrive in a storm now use semaphores of their own for 20 s.
 
-T190 stays open. The 60,000 handshakes cost about 65 core-seconds for both ends, by the profile of the first of those runs, and P7 allows 5 s for them, so they fill this machine. The saves that wait meanwhile then take about 8 s more.
+`reconnect --duration 25s`, alternately on 32 cores, with the data in memory. Its devices have one namespace each, so I attribute the difference to the semaphores and not to the batches.
+
+| | 994d456b | 91a41d97 |
+|---|---|---|
+| Save p99 of the devices that stayed, ms | 5,308, 469, 512 | 438, 403, 391 |
+| Their p99.9, ms | 7,045, 2,294, 1,262 | 1,901, 643, 664 |
+| Seconds outside the SLO | 17, 9, 9 | 11, 9, 8 |
+| Failed requests | 6,344, 0, 0 | 0, 0, 0 |
+| Slowest delivery, ms | 4,916, 3,378, 3,334 | 3,513, 3,187, 2,736 |
+| Time that the processors waited for their host, s | 134, 9, 2 | 55, 3, 1 |
+
+**T190 stays open, and both targets are missed.** By an earlier profile, the 60,000 handshakes cost about 65 core-seconds for both ends. They fill the machine for about 3 s, during which the devices that stayed compete for the same cores.
+About 50,000 saves wait meanwhile, and the cluster then needs 4 s at twice the usual rate to catch up. Slower handshakes would protect the devices that stayed, but P7 allows only 5 s for them.
 
 ## A stall of all shards
 
