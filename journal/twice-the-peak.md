@@ -61,6 +61,34 @@ With the data in memory, 7b4767fc against d2f6c9bc, alternately, both built with
 
 **That table flatters the change.** No change explains the storage nodes' gain. A third of their time had been the first touch of the pages of their files, which the host must back.
 My reading is that the new load processes free 10 GB of backed pages when they collapse their heaps, and that the files then get those.
+So I ran both servers under the new load processes, alternately. This is the fairer comparison, and it has only three runs:
+
+| 18,000/s | 7b4767fc | d2f6c9bc | 7b4767fc |
+|---|--:|--:|--:|
+| Save p99, ms | 623 | 188 | 252 |
+| The worst second's p99 | 1,139 | 334 | 334 |
+| Server CPU per save, ms | 1.21 | 1.04 | 1.12 |
+| Of which gateways and metadata nodes | 0.95 | 0.88 | 0.89 |
+
+The release then stored blocks in 25 to 45 ms for the first seven seconds, which supports that reading. It slowed down afterwards and d2f6c9bc did not, so the storage nodes' difference is still unexplained, and I do not count it as a gain.
+Between 7b4767fc and d2f6c9bc there are also the bug fixes and the batched opening of subscriptions.
+
+## Beyond 18,000 saves/s
+
+One run each of d2f6c9bc with `-tags faults`, with the data in memory. No run violated a promise.
+
+| Run | Acknowledged per second | Save p99, ms | Failed requests | Slowest delivery, s | Idle cores |
+|---|---|--:|--:|--:|--:|
+| `peak --rate-scale 2.5 --duration 12s`; the host withheld 2 cores | 21,263 of 22,500 | 1,622 | 0 | 1.3 | 2 |
+| `peak --rate-scale 4 --duration 12s` | 20,722 of 36,000 | 10,093 | 96,062 | 2.0 | 1 |
+| `overload` | 23,500 during the burst | 10,027 | 30,440 | 1.4 | under 1 |
+
+**The limit within the SLO lies between 18,000 and 22,500 saves/s, and 27,000 are not reached.** The machine is full: a save costs 1.0 ms in the servers and 0.4 in the devices, and 27,000 allow 1.19 in all.
+
+**`overload` does not recover within 5 s.** The p99 was still 1.6 s in the tenth second after the burst; that target [needs 27,000 saves/s](admission-by-queueing-delay.md#what-scheduling-cannot-do) too.
+While the backlog drained, the rate fell from 21,600 to between 12,000 and 16,000 with no idle core. I did not profile that phase, and it is the next thing to examine.
+
+Two ideas for an overload were not tried. Coalescing for 1.2 s would spare about 19,000 writes a second, but takes from the margin of P7. A device could also hold its requests for as long as it has a backlog: gateways deferred up to 10,000 a second, each after receiving its body.
 
 ## What stands in the way
 
