@@ -25,3 +25,4 @@
 **Tests.** `TestPurgeKeepsTheVersionsBeforeOneWithAnUnnoticedLoss`, which failed without the fix, `TestPurgeVerifiesTheLastVersionOnFullDisks` and `TestLastVersionIsListedInParts`.
 
 **Cost.** One query for each file, and three reads of its last version for each request that names it. A purge is refused with 503 while a partition of those blocks has no three working nodes. A dry run verifies nothing.
+A purge of 50,000 small files took 15.4 to 18.6 s, against 4.6 to 4.8 s before (`BenchmarkAdministerFiles`, 32 cores, three alternating runs). Large files were not measured. Listing and pinning several small files in one request has not been tried.
