@@ -76,6 +76,72 @@ func TestReincludedLastCopyStaysOnDisk(t *testing.T) {
 	}
 }
 
+// requireBlockedLastCopy checks that filePath keeps its content and is blocked, before and after a restart.
+func (d *device) requireBlockedLastCopy(filePath string) {
+	w, t := d.world, d.world.t
+	for range 2 {
+		w.runFor(time.Minute)
+		require.Equal(t, "only copy", d.readFile(filePath))
+		require.Empty(t, w.readServer()[filePath])
+		report := d.engine.BuildReport()
+		require.Equal(t, status.Blocked, report.State, "%+v", report)
+		require.Contains(t, fmt.Sprint(report.Blocked), "may be the last copy")
+		d.restartClient()
+	}
+}
+
+// It is a regression test of X821.
+func TestReincludedFileWhoseSupersededVersionIsPurgedStaysOnDisk(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"media/clip": "only copy"})
+	ben.setExclusions("media")
+	w.runUntilSynced()
+	first := w.statFile("media/clip")
+	ana.writeFile("media/clip", "proxy")
+	w.runFor(time.Minute)
+	administratorScope := ownerScope
+	administratorScope.IsAdministrator = true
+	result, err := simulated.shards.PurgeSuperseded(t.Context(), administratorScope, []api.Version{{FileID: first.FileID, Revision: first.Revision}}, w.now)
+	require.NoError(t, err)
+	require.Len(t, result.Purged, 1)
+	ana.removeEntry("media/clip")
+	w.runFor(time.Minute)
+	ben.setExclusions()
+	ben.requireBlockedLastCopy("media/clip")
+	ben.removeEntry("media/clip")
+	require.Empty(t, w.requireConvergence()["media/clip"])
+}
+
+// It is a regression test of X821.
+func TestReincludedDuplicateOfAMovedFileIsRemovedUnlessItIsPurged(t *testing.T) {
+	for _, movedPath := range []string{"media/day/clip", "media/day"} {
+		for _, isPurged := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s purged=%t", path.Base(movedPath), isPurged), func(t *testing.T) {
+				w, simulated := newSimulatedWorld(t, 2)
+				ana, ben := w.startWithFiles(snapshot{"media/day/clip": "only copy"})
+				fileID := w.statFile("media/day/clip").FileID
+				ben.setExclusions("media")
+				w.runUntilSynced()
+				ana.moveEntry(movedPath, "moved")
+				w.runFor(time.Minute)
+				ben.stopClient()
+				if isPurged {
+					_, err := simulated.shards.PurgeByID(t.Context(), ownerScope, "purge", fileID)
+					require.NoError(t, err)
+				}
+				ben.options.ExcludedPaths = nil
+				ben.startClient()
+				if isPurged {
+					ben.requireBlockedLastCopy("media/day/clip")
+					ben.removeEntry("media/day/clip")
+					ben.writeFile("cut", "r1") // The simulation pushes no purge by itself.
+				}
+				require.Empty(t, w.requireConvergence()["media/day/clip"])
+			})
+		}
+	}
+}
+
 func TestPurgeAfterAReinclusionDeletesTheLocalFile(t *testing.T) {
 	w, simulated := newSimulatedWorld(t, 2)
 	_, ben := w.startWithFiles(snapshot{"media/clip": "r1"})

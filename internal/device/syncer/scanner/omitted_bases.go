@@ -84,7 +84,7 @@ func (s *Scanner) addNode(entry arrival) *tree.Node {
 	} else if node.Local != nil || node.Synced != nil || node.Kind != base.Kind {
 		// The server has moved it to a selected path, where it was downloaded. This copy counts as deleted there.
 		node = s.trees.AddNode(base.Kind)
-		s.duplicateIDs[node] = base.FileID
+		s.duplicateIDs[node], node.FormerFileID = base.FileID, base.FileID
 	}
 	synced := &tree.Entry{Location: entry.getLocation(), Content: base.Content}
 	node.Fingerprint = localfs.Fingerprint{Identity: entry.info.Identity, Stamp: base.Stamp}

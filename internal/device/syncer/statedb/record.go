@@ -40,10 +40,18 @@ func appendNode(buffer []byte, node *tree.Node) []byte {
 		}
 		previous = entry
 	}
-	if buffer = appendIntegers(buffer, uint64(node.Base)); node.ReadPath != nil {
+	if buffer = appendIntegers(buffer, uint64(node.Base)); hasFormerFileID(node.Flags, node.FileID) {
+		buffer = appendIntegers(buffer, uint64(node.FormerFileID))
+	}
+	if node.ReadPath != nil {
 		buffer = appendText(buffer, *node.ReadPath)
 	}
 	return buffer
+}
+
+// hasFormerFileID reports whether the record of a node with flags and fileID holds Node.FormerFileID.
+func hasFormerFileID(flags tree.Flags, fileID api.FileID) bool {
+	return flags&tree.Reincluded != 0 && fileID == 0
 }
 
 func appendEntry(buffer []byte, entry *tree.Entry) []byte {
@@ -144,6 +152,9 @@ func decodeNode(trees *tree.Tree, idLimit tree.NodeID, id uint32, record []byte)
 		node.Base = readbase.Base(reader.readInteger())
 	} else if reader.err == nil && tree.Flags(header[1])&tree.AuthoredHere != 0 { // Version 1 has no base, but knows what was written here.
 		node.Base = readbase.Current
+	}
+	if len(reader.data) > 0 && highFlags != nil && hasFormerFileID(tree.Flags(highFlags[0])<<8, fileID) {
+		node.FormerFileID = api.FileID(reader.readInteger())
 	}
 	if len(reader.data) > 0 {
 		node.ReadPath = new(string(reader.readBytes(reader.readInteger())))

@@ -149,6 +149,8 @@ type Node struct {
 	Revision    api.Seq // Revision of Remote.
 	ConflictOf  api.FileID
 	Fingerprint localfs.Fingerprint // Of Local, or of the last local entry if Local is nil.
+	// FormerFileID is the file ID of the base of a Reincluded file that has no FileID, because another node had that ID.
+	FormerFileID api.FileID
 	// Device is that of a local directory. It is not stored.
 	Device uint64
 	// Base is the content on which a local save of this file or package is based.

@@ -1,6 +1,7 @@
 package holds
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -88,12 +89,13 @@ func (g *LastCopyGuard) ClearConfirmedFlags() {
 // It returns workqueue.ErrPostponed until jobs have read their histories.
 func (g *LastCopyGuard) CheckRemovable(nodes []*tree.Node) (err error) {
 	for _, node := range nodes {
-		if !node.HasFlag(tree.Reincluded) || node.Remote != nil || node.Local == nil || node.Local.DiffersFrom(node.Synced) || node.IsStub() || node.FileID == 0 {
+		fileID := cmp.Or(node.FileID, node.FormerFileID)
+		if !node.HasFlag(tree.Reincluded) || node.Remote != nil || node.Local == nil || node.Local.DiffersFrom(node.Synced) || node.IsStub() || fileID == 0 {
 			continue
 		}
 		switch query := g.queries[node]; {
 		case query == nil:
-			g.queries[node] = &historyQuery{fileID: node.FileID, contentID: node.Local.ID}
+			g.queries[node] = &historyQuery{fileID: fileID, contentID: node.Local.ID}
 			g.unstarted, err = append(g.unstarted, g.queries[node]), workqueue.ErrPostponed
 		case !query.isAnswered:
 			err = workqueue.ErrPostponed
@@ -134,7 +136,7 @@ func (g *LastCopyGuard) LaunchQueries(ctx context.Context) {
 // IsQuerying reports whether a job is running.
 func (g *LastCopyGuard) IsQuerying() bool { return g.jobCount > 0 }
 
-// findContent runs in a job. It reports whether a revision of the file fileID has contentID.
+// findContent runs in a job. It reports whether an unpurged revision of the file fileID has contentID.
 func (g *LastCopyGuard) findContent(ctx context.Context, fileID api.FileID, contentID block.Hash) (bool, error) {
 	for page, err := range g.Session.ListHistory(ctx, fileID) {
 		if remote.IsGone(err) {
@@ -142,7 +144,9 @@ func (g *LastCopyGuard) findContent(ctx context.Context, fileID api.FileID, cont
 		} else if err != nil {
 			return false, err
 		}
-		if slices.ContainsFunc(page.Files, func(file api.FileInfo) bool { return file.Op != api.ChangeDelete && file.ContentID == contentID }) {
+		if slices.ContainsFunc(page.Files, func(file api.FileInfo) bool {
+			return file.Op != api.ChangeDelete && !file.IsContentPurged && file.ContentID == contentID
+		}) {
 			return true, nil
 		}
 	}
