@@ -11,4 +11,6 @@ The device cannot hold that deletion instead, because the lost commit may have b
 If another entry had a file's name later in the former history, that file has left it. The rewind now holds its deletion, as a device that lists everything does, so the successor waits instead of getting a conflict name. If the lost commit was a move, its resubmission wins over the held deletion.
 `TestRestoreRenamesNoSuccessorOfAFileThatALazyDeviceNeverSaw` covers both.
 
-The same rule is unsafe for a directory. Its children would be held too, a resubmitted move of the directory would not release them, and a confirmation would delete them at the destination. The variant `directory` of the script still fails.
+Since [X823](X823-confirmed-deletion-overwrites-a-moved-file.md) the rule applies only if the successor is a directory.
+
+The same rule is unsafe for a displaced directory. Its children would be held too, a resubmitted move of the directory would not release them, and a confirmation would delete them at the destination. The variant `directory` of the script still fails.

@@ -1,10 +1,15 @@
 package syncsim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 )
 
 // The device that lists on demand has seen every lost commit, and returns first.
@@ -64,4 +69,41 @@ func TestRestoreRenamesNoSuccessorOfAFileThatALazyDeviceNeverSaw(t *testing.T) {
 			require.Empty(t, w.listConflicts())
 		})
 	}
+}
+
+// It is the regression test of X823.
+func TestRestoreOverwritesNoMovedFileWithItsSuccessorOnAPartialDevice(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, ben := w.devices[0], w.devices[1]
+	ana.writeFiles(snapshot{"job/export": "first", "job/notes": "notes", "archive/old": "old"})
+	ana.startClient()
+	w.runFor(10 * time.Second)
+	commitCount := len(simulated.commits)
+	ana.moveEntry("job/export", "archive/export")
+	w.runFor(10 * time.Second)
+	ana.writeFile("job/export", "second")
+	w.runFor(10 * time.Second)
+	ben.options.OnlyPaths = []string{"job"}
+	ben.startClient()
+	w.runFor(10 * time.Second)
+	ana.stopClient()
+	ben.stopClient()
+
+	w.restoreServer(simulated, commitCount)
+	ben.startClient()
+	w.runFor(10 * time.Second)
+	ben.stopClient()
+	// The move and the successor are resubmitted in separate commits.
+	file := w.statFile("job/export")
+	move := api.Operation{Op: api.OpMove, FileID: file.FileID, BaseRevision: file.Revision, Destination: "archive/export"}
+	_, err := w.observer.Commit(t.Context(), w.namespace, client.Commit{Operations: []api.Operation{move}, HistoryID: simulated.historyID, IdempotencyKey: "move"})
+	require.NoError(t, err)
+	ana.startClient()
+	w.runFor(10 * time.Second)
+	ben.startClient()
+	w.runFor(10 * time.Second)
+	ben.engine.ConfirmDeletions()
+	w.runFor(10 * time.Second)
+	require.Equal(t, "first", w.readServer()["archive/export"])
+	require.Contains(t, slices.Collect(maps.Values(w.readServer())), "second")
 }

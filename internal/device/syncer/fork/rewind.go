@@ -38,7 +38,8 @@ type ListedEntry struct {
 	Revision                     api.Seq
 	// IsStaged marks part of an unfinished upload of a package, which no local entry descends from.
 	IsStaged bool
-	// isDisplaced marks a file without a node, whose location another entry had later in the former history.
+	// isDisplaced marks a file without a node, whose location a directory had later in the former history.
+	// A successor that is a file would be rebound to it, and would overwrite it at the destination of a resubmitted move.
 	isDisplaced bool
 }
 
@@ -77,7 +78,7 @@ func (r *Rewind) AddEntry(listed ListedEntry) bool {
 	}
 	if node == nil && parent != nil && listed.Kind != localfs.KindDirectory && r.precision == Recorded {
 		successor := r.trees.FindChild(tree.Remote, tree.Location{Parent: parent, Name: listed.Name})
-		listed.isDisplaced = successor != nil && successor.Local != nil && successor.Revision > r.seq
+		listed.isDisplaced = successor != nil && successor.IsDirectory() && successor.Local != nil && successor.Revision > r.seq
 	}
 	r.listedNodes[listed.FileID] = node
 	isUnchanged := node != nil && isInPlace && node.Revision == listed.Revision && node.Remote.Content == listed.Content && node.ConflictOf == listed.ConflictOf
