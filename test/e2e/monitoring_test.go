@@ -30,21 +30,28 @@ func TestAlertsAndDashboardUseMetricsThatDevicesCannotRead(t *testing.T) {
 	f.WaitUntilHealthy()
 	// A job has a metric only while it runs. This one waits for its grace period.
 	go func() { _, _ = f.Admin.RunGC(t.Context(), api.GCRequest{GracePeriod: "1m"}) }()
-	var exposition strings.Builder
-	testcluster.WaitUntil(t, "a node exports the job's progress", func() bool {
-		exposition.Reset()
-		for _, member := range f.Nodes {
-			exposition.WriteString(fetchText(t, "http://"+member.MonitoringAddress+"/metrics"))
-		}
-		return strings.Contains(exposition.String(), "\ntessera_job_progress_ratio")
-	})
+	metricsBySource := map[string][]string{"the job": {"tessera_job_progress_ratio"}}
 	for _, name := range []string{"alerts.yaml", "grafana-dashboard.json"} {
 		definition, err := os.ReadFile("../../deploy/monitoring/" + name)
 		require.NoError(t, err)
-		for _, metric := range regexp.MustCompile(`tessera_\w+`).FindAllString(string(definition), -1) {
-			require.True(t, strings.Contains(exposition.String(), "\n"+metric), "%s uses %s, which no node exports", name, metric)
-		}
+		metricsBySource[name] = regexp.MustCompile(`tessera_\w+`).FindAllString(string(definition), -1)
 	}
+	// The cluster's metrics are absent while the control group changes its leader, so one scrape can miss them.
+	testcluster.WaitUntil(t, "one scrape of the nodes has every metric", func() bool {
+		var exposition strings.Builder
+		for _, member := range f.Nodes {
+			exposition.WriteString(fetchText(t, "http://"+member.MonitoringAddress+"/metrics"))
+		}
+		for name, metrics := range metricsBySource {
+			for _, metric := range metrics {
+				if !strings.Contains(exposition.String(), "\n"+metric) {
+					t.Logf("%s uses %s, which no node exports", name, metric)
+					return false
+				}
+			}
+		}
+		return true
+	})
 	require.NotContains(t, fetchText(t, f.Gateways[0]+"/metrics"), "tessera_node_ready")
 	require.NotContains(t, fetchText(t, f.Gateways[0]+"/debug/pprof/"), "goroutine")
 }
