@@ -71,6 +71,13 @@ Each file records one design decision: the problem, the options with their numbe
 - [The roofline of one save](save-roofline.md)
 - [What a save's CPU time consists of, and what could be removed](save-cpu.md)
 - [Batching by load](adaptive-batching.md)
+- [A device's return with 30 namespaces](batched-subscriptions.md)
+- [Twice the peak on one machine](twice-the-peak.md)
+- [Huge pages](huge-pages.md)
+- [Small saves: commit windows, one process and a shared log](small-saves-on-storage-machines.md)
+- [Small saves: intake nodes](grouping-small-blocks.md)
+- [Small saves beside media on a narrow link](narrow-links.md)
+- [The loss of a site under load](site-loss-under-load.md)
 - [Defaults for peak load on one machine](peak-tuning.md)
 - [The device channel](device-channel.md)
 - [The gateway's cost per device and per save](gateway-connections.md)

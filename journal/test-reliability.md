@@ -52,6 +52,17 @@ and in each a save timed out at a load average of up to 47. Below four CPUs the 
 
 At d802ee5, `.ci/run` passed in 7 min 39 s on 32 cores with cold caches.
 
+## Eight cores
+
+CI moved to eight cores, where the Makefile ran one cluster test at a time. Such a test mostly waits, so four packages now run at once, with two tests each. The 16 largest packages used about 8,600 CPU seconds.
+
+| Failure | Cause | Change |
+|---|---|---|
+| X280's expected failure | It was listed as a refused save, and on a fast machine the save was only late | The bug is fixed |
+| `TestConcurrentBackupsWithoutALockAreBothWhole` | The system: [X700](bugs/X700-pack-in-two-indexes-fails-every-backup.md) | Fixed |
+| `TestAlertsAndDashboardUseMetricsThatDevicesCannotRead` | The test. It required the cluster's metrics in one scrape, which only a leader with a current status exports, and the log shows elections just before it | It waits for a scrape that has them all |
+| `TestPromisesHoldUnderFaults` (P7) and `TestUnequalDisksFillEvenlyAndNewNodesRelieveThem` | Other programs took most of the CPU time: the first test's own process was stalled for 6 of its 17 minutes | None. Both passed with priority |
+
 ## 10,000 seeds at d802ee5
 
 `test/mountsim` passed seeds 0 to 9,999. `test/syncsim` **failed six** of seeds 1 to 10,000, and each failed again in 5 of 5 replays. CI runs only the first 40.
