@@ -66,7 +66,7 @@ func runRestoreJob(ctx context.Context, job *restore.Job, target restore.Target)
 }
 
 func describeRestore(result restore.Result) string {
-	return fmt.Sprintf("Restored point %s of %s. Later revocations and purges are undone, and garbage collection is suspended.",
+	return fmt.Sprintf("Restored point %s of %s. Later purges are undone, and so are revocations of which no record has survived. Garbage collection is suspended.",
 		result.Point.ID, result.Point.StartTime.Local().Format(time.RFC3339))
 }
 

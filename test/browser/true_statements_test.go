@@ -169,6 +169,7 @@ func (f fixture) testEndedSessionListing(p project) {
 }
 
 func (f fixture) testOwnersInLists(p project) {
+	p.openTab("files") // The next step waits for a change of this page's route.
 	leaver := f.CreateDevice("leaver", "laptop")
 	namespace := f.CreateNamespace(leaver.Client, "Orphaned")
 	f.CreateDevice("producer-1", "laptop")
