@@ -317,3 +317,89 @@ tessera-bench worker workloads/peak.json --cluster cluster.json --index INDEX --
   --scale 1 --rate-scale 2 --read-back-fraction 0.2 --result result-INDEX.json    # once for each worker
 tessera-bench merge result-*.json --report report.json
 ```
+
+## Separate machines on 7b4767fc
+
+In this section and the next, "current" is the development of 7b4767fc. These runs used commit 81436c82. 25 machines ran 16 storage nodes each, 15 were metadata nodes and 16 gateways, all with 4 cores. Ten machines with 8 cores ran the 60,000 devices.
+The machines are virtual, and their traffic passes tunnels that use their own cores. **Their hosts were crowded:** they withheld about 15% of the CPU time on average, and 50 to 60% from the slowest machines, which set the p99.
+
+In the main run, a storage machine stops responding at second 10 of 110, at 9,000 saves/s. It holds only the data of those seconds, so the run shows failover, not a long repair. Every run is listed, in order.
+
+| Figure | Current | 0.2.0 | Target |
+|---|--:|--:|---|
+| Save p50, ms | 47, 41, 33 | 59, 41, 36 | |
+| Save p99, ms | 254, 184, 148 | 623, 360, 414 | 100: **missed**. Two current runs met the SLO, and none of 0.2.0 |
+| Slowest delivery, s | 1.6, 2.6, 1.2 | 2.0, 1.4, 2.4 | 5: met |
+| Download p99 of small files, s | 0.45, 0.46, 0.51 | 0.93, 0.65, 0.58 | 2: met |
+| Server CPU per save, ms | 5.9, 5.4, 5.1 | 6.1, 5.6, 5.8 | 3: **missed** |
+| Failed requests; violated guarantees | 0; 0 | 0; 0 | Met |
+
+The other runs are single ones. **None met the SLO**, so the targets of 18,000 saves/s through a site's loss and of 27,000 without one are missed. No run lost an acknowledged save that was read back.
+
+| Load | Save p50; p99, ms | Failed requests | Slowest delivery, s |
+|---|--:|--:|--:|
+| 18,000 saves/s for 30 s | 59; 270 | 0 | 1.4 |
+| 27,000 saves/s for 20 s | 166; 4,981 | 229 | **6.6** |
+| Three sites 10 ms apart at 9,000 saves/s for 130 s, with a burst of renders, a shard split, and a site cut off from second 70 | 86; 1,901 | 3 | **7.0** |
+
+Above 18,000 saves/s, the processors of the storage machines are the limit. After the site was cut off, the p99 was above 1 s for 13 s, and then about 430 ms, against 260 ms before.
+
+Filling the cluster with 100 million revisions of 32-byte files took 397 s. The rate fell from 350,000 to about 220,000 a second, and one storage machine was lost meanwhile.
+**No valid run of the workload exists at that size.** The [journal](where-the-time-goes.md#the-final-design) describes two failed attempts, and shows where the time goes.
+
+```sh
+tessera init cluster --storage-nodes 400 --set repair.out_delay=5s --set metadata.log_retention=1GiB    # with sites, the default out_delay
+tessera-bench worker workloads/peak.json --cluster cluster.json --index INDEX --count 20 --start-at START --duration 110s \
+  --split-watchers 50ms --read-back-fraction 0.02 --result result-INDEX.json    # once for each worker
+tessera-bench merge result-*.json --report report.json
+```
+
+## One machine on 7b4767fc
+
+| Work | Figure | Current | 0.2.0 | Target |
+|---|---|--:|--:|---|
+| 9,000 saves/s: `run peak --duration 13s` | Save p50, ms | 35 (36) | 41 (43) | |
+| | Save p99, ms | 60 (83) | 84 (99) | 60; **missed** in one run |
+| | Server CPU per save, ms | 1.71 (1.74) | 1.70 (1.78) | 1.0; **missed** |
+| | Memory of all gateways; metadata nodes; storage nodes, GiB | 4.4; 3.1; 0.8 | 4.0; 2.9; 0.7 | |
+| 18,000 saves/s: `run peak --rate-scale 2 --duration 12s` | Acknowledged per second | 13,021 (12,782) | 17,096 (9,965) | |
+| | Save p99, s | 10 (10) | 2.6 (10) | The SLO; **missed** |
+| | Failed requests | 2,558 (27,575) | 0 (91,244) | None; **missed** |
+| All 60,000 devices reconnect: `run reconnect --duration 20s` | Failed requests | 0 (0) | 0 (1,736) | None; met |
+| | Seconds with a save p99 above 250 ms, of the 10 that follow | 10 (10) | 10 (10) | 5; **missed** |
+| | Save p99 of devices that stay connected, s | 1.5 (2.8) | 1.3 (2.1) | 0.25; **missed** |
+| | Slowest delivery, s | 3.9 (4.4) | 3.4 (4.2) | 5; met |
+
+- At 9,000 saves/s, every run met the SLO. Gateways use 1.02 ms per save, metadata nodes 0.44 and storage nodes 0.25.
+- **Those runs show no gain over 0.2.0.** The host withheld 0.3 cores in two of its runs and about 0.1 in the current ones. Its quiet run had a p99 of 62 ms and used 1.59 ms.
+- **At 18,000 saves/s, the current version missed the SLO in every run, and did worse than 0.2.0 in two pairs of three.** The host withheld 0.1 to 2.6 cores, most in the first pair.
+  In a fourth pair, both fell to under 14,000 saves/s when the disk slowed to 400 MiB/s and its write latency rose from 2 ms to 10 ms or more. The current version wrote 4% more bytes.
+  With the data in memory (`--dir`), its three runs had a p99 of 238 ms, 253 ms and 10 s, and the slowest had 4,665 failed requests. One such run of 0.2.0 had 213 ms. So the disk explains [only a part](final-figures.md).
+- The baseline was not run again. At 9,000 saves/s without a fault, its best [earlier run](one-machine-comparison.md) had a p50 of 311 ms and a p99 of 11 s, and used 2.54 ms per save.
+
+![Save latency against the offered rate](../docs/images/latency-against-load.svg)
+
+The points at 2,700 and 13,500 saves/s are single runs, with `--scale 0.3` and `--rate-scale 1.5 --duration 12s`. The second missed the SLO: it acknowledged 11,525 saves/s with a p99 of 4.4 s, and no request failed.
+
+### The loss of a site
+
+Three [sites](../docs/operators/sites.md) 10 ms apart share the machine. Each has a gateway, two metadata nodes and four storage nodes. The load is 4,500 saves/s from 31,000 devices, and each site in turn is away for 15 s.
+The target is no failed request and 5 s outside the SLO for each fault, the site's return included. This is **one run**, and **it missed the target**.
+
+![Saves per second and their p99 while sites fail](../docs/images/site-loss.svg)
+
+| The site is | Seconds with a save p99 above 250 ms | The worst second's p99 |
+|---|--:|--:|
+| Killed | 3 | 1.5 s |
+| Paused | 6 | 2.8 s |
+| Cut off | 13 | 10 s, the timeout |
+
+36 saves and 5 downloads timed out. **1,011 deliveries exceeded the promised 5 s**, and the slowest took 9.4 s; see [T126](../docs/known-issues.md). No other guarantee was violated.
+The host withheld about half a core. At higher rates this machine does worse, as [the journal](sites.md#measurements) shows.
+
+```sh
+go build -tags faults -o bin/faults/ ./cmd/tessera
+TIMELINE=1 run site-loss --scale 0.5 --tessera bin/faults/tessera
+```
+
+`scripts/plot-performance` draws these plots from [docs/measurements](../docs/measurements/peak.tsv).

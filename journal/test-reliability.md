@@ -62,6 +62,19 @@ CI moved to eight cores, where the Makefile ran one cluster test at a time. Such
 | `TestConcurrentBackupsWithoutALockAreBothWhole` | The system: [X700](bugs/X700-pack-in-two-indexes-fails-every-backup.md) | Fixed |
 | `TestAlertsAndDashboardUseMetricsThatDevicesCannotRead` | The test. It required the cluster's metrics in one scrape, which only a leader with a current status exports, and the log shows elections just before it | It waits for a scrape that has them all |
 | `TestPromisesHoldUnderFaults` (P7) and `TestUnequalDisksFillEvenlyAndNewNodesRelieveThem` | Other programs took most of the CPU time: the first test's own process was stalled for 6 of its 17 minutes | None. Both passed with priority |
+| `TestPagesStateTheTruth` | A new step stayed on the route that the next one opens, so the page never changed | The step leaves that route |
+
+On eight cores that other programs also used, the unit tests, simulations and lint took 13 minutes, the cluster tests 34, and the expected failures 7.
+
+`make test-regressions` does not fit beside that, so it ran at 5e485b41 in six shares, on six machines with eight cores. These scripts failed:
+
+| Script | Cause |
+|---|---|
+| X821, X822 | They were open bugs at that commit |
+| C13 | Unknown: [X701](bugs/X701-no-alarm-for-absent-disks.md) |
+| T21, K27 | They expected cluster version 4, and a merge that the browser now refuses. Both are corrected, and pass |
+| T400 | Its drive now shows a symlink to the synced directory, so `mv` refuses "the same file". It passes on 7b4767fc. **The script still needs another way to get a second copy** |
+| U7, U8, D64, D68, X271, C27 | Not run: the machines lacked `prometheus`, exfat-fuse 1.4.0, `mergerfs`, LibreOffice, or a ninth core |
 
 ## 10,000 seeds at d802ee5
 

@@ -30,3 +30,25 @@ Times are in ms. Three values are the median, the 90th and the 99th percentile; 
 
 How do `peak-memberships` and the chosen design for small saves run on 400 storage nodes, beside 7b4767fc?
 One machine cannot tell: its devices take a third of the cores, and 400 storage nodes with 16 gateways and 15 metadata nodes do not fit beside them. The smallest cluster that answers it is the layout of [where-the-time-goes.md](where-the-time-goes.md#method).
+
+## 400 storage nodes
+
+One allocation ran 5e485b41 and 7b4767fc, each with its own `tessera-bench`. [Performance](../docs/operators/performance.md#separate-machines) has the method and the three pairs of `peak`; the first column here is the second of them. Each column is one run.
+Three times are the median, the 90th and the 99th percentile in ms, as upper bounds of buckets.
+
+| | 9,000/s | `peak-memberships` | 18,000/s | 27,000/s | 9,000/s, intake | 27,000/s, intake |
+|---|---|---|---|---|---|---|
+| **A save: median; p99** | **39; 196** | **35; 140** | **55; 208** | **89; 442** | **41; 162** | **126; 2,114** |
+| Storing blocks | 23, 64, 128 | 16, 64, 128 | 32, 91, 181 | 45, 181, 362 | 23, 64, 128 | 91, 362, 724 |
+| … of which a node's batch | 4, 16, 64 | 4, 16, 64 | 4, 16, 64 | 8, 32, 128 | 4, 16, 64 | 8, 32, 256 |
+| The commit | 16, 23, 45 | 16, 23, 45 | 23, 32, 64 | 32, 64, 128 | 16, 32, 64 | 23, 45, 91 |
+| CPU per save: gateway, metadata, storage | 1.19, 1.04, 1.96 | 1.35, 1.15, 1.95 | 0.81, 0.65, 1.18 | 0.66, 0.49, 1.00 | 1.18, 1.03, 1.39 | 0.68, 0.47, 1.18 |
+| The median storage machine: idle; waiting for its disk, % | 33; 12 | 35; 12 | 37; 6 | 22; 7 | 54; 6 | 16; 7 |
+| Steal of storage machines: median; highest, % | 13; 33 | 9; 48 | 5; 51 | 10; 32 | 11; 38 | 8; 55 |
+
+Earlier allocations of these machines had a [limit](where-the-time-goes.md#the-table-before-any-change) of 10 to 20 ms for the median. The round trips were not measured again.
+
+- **Memberships meet their target.** No second was outside the SLO after the loss of the storage machine or the gateway, and one was after the pause of the metadata node, with a p99 of 700 ms. That node was a fixed one, not the one that led the most groups. On one machine the same workload misses it, where the devices' handshakes compete with the servers.
+- **Commit windows are the default.** They start above 15,000 saves/s. At 27,000, a save took 0.85 fsyncs and 1.00 ms of storage CPU time, against 1.26 and 1.28 on 7b4767fc. The pair includes every other change, so it does not show their own gain.
+- **Intake nodes stay off.** At 9,000 saves/s they meet the target for fsyncs, and save 0.7 ms. At 27,000 they cost more CPU time than they save, and after the loss of the machine the p99 stayed above 1 s for 21 s. An independent test found no violation with them in 35 minutes, but did not try power loss, sites or repository restores. The first 30 s of their runs precede the steady write-back, so their CPU figures may be too low.
+- **What stands in the way of 100 ms and 2.5 ms.** At 9,000 saves/s, gateways and metadata nodes alone use 2.2 ms, and a third to a half of the cores are idle. The last saves wait for blocks, and some machines of each role lose a third to over half of their time to their hosts. The cost falls with the load, to 2.2 ms in all at 27,000 saves/s.

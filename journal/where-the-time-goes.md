@@ -178,7 +178,7 @@ The shorter target delays that changed nothing earlier are the commit "Let hands
 
 ### Where the time goes
 
-81436c82, with the runs of [Performance](../docs/operators/performance.md#separate-machines). Times are the median and the p99 in ms. Shares are percentages of the storage machines' cores.
+81436c82, with the runs of [the earlier figures](earlier-figures.md#separate-machines-on-7b4767fc). Times are the median and the p99 in ms. Shares are percentages of the storage machines' cores.
 
 | | 9,000/s, three runs | 18,000/s | 27,000/s | Three sites, 9,000/s |
 |---|---|---|---|---|
