@@ -32,7 +32,7 @@ func TestHolderDiscardsItsGrantsOnlyInANewLineage(t *testing.T) {
 		current = newLineageMap(step.historyID, step.lineage)
 		page, err := holder.listGrants(t.Context(), listRequest{lineageField: newLineageField(&current)})
 		require.NoError(t, err)
-		require.Equal(t, step.isKept, len(page.Grants) == 2, step.historyID)
+		require.Len(t, page.Grants, map[bool]int{true: 2, false: 1}[step.isKept], step.historyID)
 
 		_, err = holder.store.flush()
 		require.NoError(t, err)

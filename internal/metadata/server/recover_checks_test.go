@@ -2,6 +2,7 @@ package server
 
 import (
 	"net"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
 	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 )
 
 func TestAbsentNodesMustBeUnableToAcknowledgeCommits(t *testing.T) {
@@ -45,4 +47,18 @@ func TestAbsentNodesMustBeUnableToAcknowledgeCommits(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRecoveryWithAnEarlierReleaseRefusesToDiscardAChildShard(t *testing.T) {
+	const controlID, parentID, childID = 0, 1, 2
+	host := &controlpb.HostStatus{SupportedVersion: adoptionVersion, Replicas: []*controlpb.ReplicaStatus{{Group: childID, AppliedIndex: 10}}}
+	survey := &clusterstatus.Survey{Map: &clustermap.Map{}, Hosts: []*controlpb.HostStatus{host}}
+	survey.Map.Groups = slices.Grow(survey.Map.Groups, childID)[:childID]
+	require.True(t, canAdoptSplits(survey))
+	survey.Hosts = append(survey.Hosts, &controlpb.HostStatus{SupportedVersion: adoptionVersion - 1})
+	require.False(t, canAdoptSplits(survey))
+
+	require.ErrorContains(t, checkSplitsAreKnown(survey, []uint32{controlID, parentID}), "--discard-splits")
+	require.NoError(t, checkSplitsAreKnown(survey, []uint32{parentID}), "the control group has the split")
+	require.NoError(t, checkSplitsAreKnown(survey, []uint32{controlID}), "the parent has the split")
 }
