@@ -66,7 +66,7 @@ CI moved to eight cores, where the Makefile ran one cluster test at a time. Such
 
 On eight cores that other programs also used, the unit tests, simulations and lint took 13 minutes, the cluster tests 34, and the expected failures 7.
 
-`make test-regressions` does not fit beside that, so it ran at 5e485b41 in six shares, on six machines with eight cores. These scripts failed:
+`make test-regressions` does not fit beside that, so it ran at 5e485b41 in six shares, on six machines with eight cores. 1,053 of 1,068 runs passed. These scripts failed:
 
 | Script | Cause |
 |---|---|

@@ -48,7 +48,7 @@ Three times are the median, the 90th and the 99th percentile in ms, as upper bou
 
 Earlier allocations of these machines had a [limit](where-the-time-goes.md#the-table-before-any-change) of 10 to 20 ms for the median. The round trips were not measured again.
 
-- **Memberships meet their target.** No second was outside the SLO after the loss of the storage machine or the gateway, and one was after the pause of the metadata node, with a p99 of 700 ms. That node was a fixed one, not the one that led the most groups. On one machine the same workload misses it, where the devices' handshakes compete with the servers.
+- **Memberships meet their target.** No second was outside the SLO after the loss of the storage machine or the gateway, and one was after the pause of the metadata node, with a p99 of 700 ms. On 7b4767fc the whole run had a p99 of 247 ms, and the two seconds after the loss of the gateway 1,434 and 868 ms, against 227 and 148. Creating the memberships took one worker 189 s there, and now 65 s. The paused node was a fixed one, not the one that led the most groups. On one machine the same workload misses it, where the devices' handshakes compete with the servers.
 - **Commit windows are the default.** They start above 15,000 saves/s. At 27,000, a save took 0.85 fsyncs and 1.00 ms of storage CPU time, against 1.26 and 1.28 on 7b4767fc. The pair includes every other change, so it does not show their own gain.
 - **Intake nodes stay off.** At 9,000 saves/s they meet the target for fsyncs, and save 0.7 ms. At 27,000 they cost more CPU time than they save, and after the loss of the machine the p99 stayed above 1 s for 21 s. An independent test found no violation with them in 35 minutes, but did not try power loss, sites or repository restores. The first 30 s of their runs precede the steady write-back, so their CPU figures may be too low.
 - **What stands in the way of 100 ms and 2.5 ms.** At 9,000 saves/s, gateways and metadata nodes alone use 2.2 ms, and a third to a half of the cores are idle. The last saves wait for blocks, and some machines of each role lose a third to over half of their time to their hosts. The cost falls with the load, to 2.2 ms in all at 27,000 saves/s.
