@@ -52,3 +52,19 @@ Earlier allocations of these machines had a [limit](where-the-time-goes.md#the-t
 - **Commit windows are the default.** They start above 15,000 saves/s. At 27,000, a save took 0.85 fsyncs and 1.00 ms of storage CPU time, against 1.26 and 1.28 on 7b4767fc. The pair includes every other change, so it does not show their own gain.
 - **Intake nodes stay off.** At 9,000 saves/s they meet the target for fsyncs, and save 0.7 ms. At 27,000 they cost more CPU time than they save, and after the loss of the machine the p99 stayed above 1 s for 21 s. An independent test found no violation with them in 35 minutes, but did not try power loss, sites or repository restores. The first 30 s of their runs precede the steady write-back, so their CPU figures may be too low.
 - **What stands in the way of 100 ms and 2.5 ms.** At 9,000 saves/s, gateways and metadata nodes alone use 2.2 ms, and a third to a half of the cores are idle. The last saves wait for blocks, and some machines of each role lose a third to over half of their time to their hosts. The cost falls with the load, to 2.2 ms in all at 27,000 saves/s.
+
+## What it cost media
+
+18956c17 and 7b4767fc ran `scripts/measure-media --large-mib 768 ranges concurrent sync-handover` alternately, on eight cores of a quiet machine. The first run of 7b4767fc was also the machine's first, and is slow throughout.
+
+| | 18956c17 | 7b4767fc |
+|---|---|---|
+| Eight clients put, s | 2.55, 2.32, 2.47 | 3.56, 2.17, 2.20 |
+| … the clients' CPU time, as the script prints it | 3.99, 3.82, 3.95 | 3.33, 2.99, 3.04 |
+| Eight clients get, s | 1.10, 1.05, 1.05 | 1.65, 0.97, 0.99 |
+| From one synced directory to another, s | 2.19, 2.20, 2.36 | 2.04, 2.22, 2.21 |
+| A range of 64 KiB, ms | 1.70, 1.67, 1.75 | 2.93, 1.44, 1.60 |
+| A range of 1 MiB, ms | 4.5, 5.2, 5.1 | 14.6, 4.5, 5.4 |
+| A range of 1 MiB through a link, ms | 6.4, 7.9, 7.8 | 12.6, 6.0, 6.6 |
+
+**The medians of the put and of the link's range are 12% and 18% worse,** and the put costs its clients 30% more CPU time. These runs do not separate the bug fixes from the speed work, and the causes are unknown. The drive and the repair of 500,000 blocks were not measured.
